@@ -18,7 +18,7 @@ var pinKeys = ownedKeys{meta.ClassPin, 1}
 // revokedKeys end with the revocation of their owner.
 var revokedKeys = []ownedKeys{
 	{meta.ClassLock, 2}, {meta.ClassAdvisory, 1}, {meta.ClassAdvisoryWait, 1},
-	{meta.ClassSubscription, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0}, {meta.ClassOpenWriter, 1},
+	{meta.ClassSubscription, 1}, {meta.ClassUnsavedAppend, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0}, {meta.ClassOpenWriter, 1},
 }
 
 // SweepTombstones deletes the keys of revoked incarnations, and calls adopt to take over

@@ -118,6 +118,8 @@
 //   - "P" | inode, incarnation | Empty: the file or directory is open
 //   - "n" | inode, incarnation | A subscription: the file is open for reading. Empty, or the uint attribute version that the node's
 //     kernel has
+//     Version 4: the bytes 0 and "a" if the file is open only for appending.
+//   - "+" | inode, incarnation | Empty, version 4, optional: that node has an append to commit, after which it notifies the subscribers.
 //   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is confirmed, and otherwise 1. A node deletes it if a full store
 //     refuses its "n" or "P" key
 //   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards

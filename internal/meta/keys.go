@@ -39,12 +39,13 @@ const (
 	ClassOrphanLog       Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
 	ClassTopology        Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
 
-	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
-	ClassPin          Class = "P" // inode, incarnation: empty.
-	ClassSubscription Class = "n" // inode, incarnation: empty, or an AttributeVersion that its kernel has.
-	ClassRecall       Class = "R" // incarnation, inode, and for a notification its sender. Package lock also keeps its wake-ups here.
-	ClassAdvisory     Class = "K" // inode, incarnation: AdvisoryLocks.
-	ClassAdvisoryWait Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
+	ClassLock          Class = "L" // inode, LockKind, incarnation: empty.
+	ClassPin           Class = "P" // inode, incarnation: empty.
+	ClassSubscription  Class = "n" // inode, incarnation: empty, an AttributeVersion that its kernel has, or AppendOnlySubscription.
+	ClassUnsavedAppend Class = "+" // inode, incarnation: empty, while that incarnation has an append that it has yet to commit.
+	ClassRecall        Class = "R" // incarnation, inode, and for a notification its sender. Package lock also keeps its wake-ups here.
+	ClassAdvisory      Class = "K" // inode, incarnation: AdvisoryLocks.
+	ClassAdvisoryWait  Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
 
 	ClassAreaOwner     Class = "W" // area: AreaOwner.
 	ClassAreaBitmap    Class = "b" // area: Bitmap.
@@ -129,3 +130,7 @@ func DecodeNumber(value []byte) (uint64, error) {
 	}
 	return number, nil
 }
+
+// AppendOnlySubscription is the value of a ClassSubscription key whose node needs the size only for the position after its appends.
+// It is not the encoding of a number.
+const AppendOnlySubscription = "\x00a"

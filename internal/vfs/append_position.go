@@ -8,7 +8,7 @@ import "context"
 // subscribe makes h count as a reader of its file until Close.
 func (h *Handle) subscribe() {
 	if !h.isSubscribed.Swap(true) {
-		h.inode.subscription.AddReader(h.options.PID)
+		h.inode.subscription.AddReader(h.options.PID, !h.options.IsWriteOnly)
 	}
 }
 

@@ -12,34 +12,51 @@ import (
 // publishes the appends or stores their loss, and then renews the key, or deletes it if there were none.
 // The key of a revoked node marks the file, so it also stands for the entry of an unfinished handle, and the sync that finishes that deletes it.
 
-// lockRegisteredAppends returns with mutex held, once the incarnation's appender key exists.
-func (a *Appender) lockRegisteredAppends(ctx context.Context, b *Buffer) error {
-	for b.mutex.Lock(); b.registeredAppender.Load() != a; b.mutex.Lock() {
+// lockRegisteredAppends returns with mutex held, once the incarnation's appender key exists. With announces, it first writes the
+// meta.ClassUnsavedAppend key, which the next publication deletes.
+func (a *Appender) lockRegisteredAppends(ctx context.Context, b *Buffer, announces bool) error {
+	for b.mutex.Lock(); b.registeredAppender.Load() != a || (announces && !b.isAnnounced.Load()); b.mutex.Lock() {
 		b.mutex.Unlock()
-		if err := a.registerAppender(ctx, b); err != nil {
+		if err := a.registerAppender(ctx, b, announces); err != nil {
 			return err
 		}
+		announces = false
 	}
 	b.isActive.Store(true)
 	b.isIdle.Store(false)
 	return nil
 }
 
-func (a *Appender) registerAppender(ctx context.Context, b *Buffer) error {
+func (a *Appender) registerAppender(ctx context.Context, b *Buffer, announces bool) error {
 	if err := b.publishing.Lock(ctx); err != nil {
 		return err
 	}
 	defer b.publishing.Unlock()
-	if b.isActive.Store(true); b.registeredAppender.Load() == a {
+	b.isActive.Store(true)
+	registers := b.registeredAppender.Load() != a
+	if announces = announces && !b.isAnnounced.Load(); !registers && !announces {
 		return nil
 	}
 	var operation kv.Operation
-	operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	if registers { // Any other write would count as a renewal.
+		operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	}
+	if announces {
+		operation.Put(meta.ClassUnsavedAppend.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	}
 	_, err := a.config.Transactions.Commit(&operation)
 	if err == nil {
 		b.registeredAppender.Store(a)
+		b.isAnnounced.CompareAndSwap(false, announces)
 	}
 	return err
+}
+
+// planWithdrawal requires publishing. It deletes any meta.ClassUnsavedAppend key, and the caller clears isAnnounced after the commit.
+func (a *Appender) planWithdrawal(b *Buffer, operation *kv.Operation) {
+	if b.isAnnounced.Load() {
+		operation.Delete(meta.ClassUnsavedAppend.Key(b.inode.GetNumber(), a.incarnation.ID))
+	}
 }
 
 // maintain publishes the appends and stores their loss. It then renews or deletes the appender key, if any.
@@ -63,8 +80,11 @@ func (a *Appender) maintain(ctx context.Context, b *Buffer) {
 
 // commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again.
 func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) {
+	a.planWithdrawal(b, operation)
 	if _, err := a.config.Transactions.Commit(operation); err != nil {
 		b.registeredAppender.Store(a)
+	} else {
+		b.isAnnounced.Store(false)
 	}
 }
 
@@ -98,7 +118,7 @@ func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 
 // Register returns once the appender key exists.
 func (a *Appender) Register(ctx context.Context, b *Buffer) error {
-	err := a.lockRegisteredAppends(ctx, b)
+	err := a.lockRegisteredAppends(ctx, b, false)
 	if err == nil {
 		b.mutex.Unlock()
 	}

@@ -39,6 +39,8 @@ type Buffer struct {
 	isPending atomic.Bool
 	// registeredAppender has an appender key for the file. It is written under publishing.
 	registeredAppender atomic.Pointer[Appender]
+	// isAnnounced means that the meta.ClassUnsavedAppend key exists. It is written under publishing.
+	isAnnounced atomic.Bool
 	// isActive means that an append has come since the last maintenance pass, and isIdle that none came before that pass either.
 	isActive, isIdle, isMaintained atomic.Bool
 	// syncCount is the number of running calls of Sync.
@@ -99,6 +101,9 @@ func (a *Appender) Publish(ctx context.Context, b *Buffer) error {
 		return nil
 	}
 	err := a.commitAppends(b, data, reservation)
+	if b.isAnnounced.Load() { // The gate was closed, or the commit has failed.
+		a.commitAppenderKey(b, &kv.Operation{})
+	}
 	if a.files.MayRetain(b.inode, err) && b.tryRetain(data, reservation, hasAcceptedData, err) {
 		return b.retention.Retain(b.inode.GetNumber(), err)
 	}
@@ -189,11 +194,13 @@ func (a *Appender) commitAppendRecord(b *Buffer, chunks []meta.Chunk) error {
 	operation.Put(meta.ClassAppend.Key(b.inode.GetNumber(), a.incarnation.ID, a.appendSequence.Add(1)), meta.Append{Time: a.config.Clock.GetNext(), Chunks: chunks}.Encode())
 	a.config.Allocator.LogAllocated(&operation, chunks)
 	isUnregistered := b.syncCount.Load() > 0 && a.planUnregistration(b, &operation)
-	_, err := a.config.Subscriptions.CommitChanges(&operation, txn.Change{Inode: b.inode, AffectsKernels: true})
+	a.planWithdrawal(b, &operation)
+	_, err := a.config.Subscriptions.CommitChanges(&operation, txn.Change{Inode: b.inode, AffectsKernels: true, IsSharedAppend: true})
 	if isUnregistered && err != nil {
 		b.registeredAppender.Store(a)
 	}
 	if b.gateOpenUntil = 0; err == nil {
+		b.isAnnounced.Store(false)
 		b.gateOpenUntil = a.incarnation.Now() + appendlog.IdleTimeout/2
 	}
 	return err
@@ -222,7 +229,7 @@ func (a *Appender) lockReservedAppends(ctx context.Context, b *Buffer, writer Wr
 		length += meta.ChunkSize
 	}
 	for start := a.incarnation.Now(); ; {
-		if err := a.lockRegisteredAppends(ctx, b); err != nil {
+		if err := a.lockRegisteredAppends(ctx, b, a.config.Subscriptions.AnnounceAppend(b.inode)); err != nil {
 			return err
 		} else if a.incarnation.Lifetime.Err() != nil || writer.GetFailure() != nil {
 			b.mutex.Unlock()
@@ -293,5 +300,6 @@ func (a *Appender) Discard(b *Buffer) { a.discardAppends(b, kv.ErrFenced) }
 // FinishDrop forgets the appender key.
 func (b *Buffer) FinishDrop() {
 	b.registeredAppender.Store(nil)
+	b.isAnnounced.Store(false)
 	b.publishing.Unlock()
 }

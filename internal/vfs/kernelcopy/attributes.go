@@ -148,7 +148,7 @@ func (m *Manager) RaiseSizeAfterAppend(ctx context.Context, n *File) error {
 	appendEnd, isBuffered, record := n.appendEnd.Load(), n.content.HasUnpublishedWrites(), n.inode.GetRecord()
 	if appendEnd == 0 || (record.Size == appendEnd && !record.SharedAppend && !isBuffered) {
 		return nil
-	} else if !n.subscription.HasReader() {
+	} else if !n.subscription.HasReader() || (record.SharedAppend && n.subscription.WasLastRoundDelegated()) {
 		return nil
 	}
 	if record.Size < appendEnd && !record.SharedAppend {

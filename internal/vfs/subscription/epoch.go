@@ -50,16 +50,16 @@ func (m *Manager) advanceEpoch(ctx context.Context) (isConfirmed bool, _ error) 
 }
 
 // notifyInEpoch is lock.Manager.NotifySubscribers, for all members unless the epoch is confirmed.
-func (m *Manager) notifyInEpoch(ctx context.Context, n *File, formerHolders readlease.Groups, notified []uint64, version []byte) ([]uint64, error) {
+func (m *Manager) notifyInEpoch(ctx context.Context, n *File, round lock.Round) (lock.Subscribers, error) {
 	for {
-		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), formerHolders, notified, version)
+		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), round)
 		if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
 			return subscribers, err
 		}
 		if isConfirmed, err := m.advanceEpoch(ctx); err != nil {
-			return nil, err
+			return lock.Subscribers{}, err
 		} else if !isConfirmed {
-			formerHolders = readlease.AllGroups
+			round.FormerHolders = readlease.AllGroups
 		}
 	}
 }

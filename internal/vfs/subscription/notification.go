@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -18,8 +19,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// maxInlineWidth limits a commit with notifications. The read that checks them has three more queries.
-const maxInlineWidth = kv.MaxWidth - 3
+// maxInlineWidth limits a commit with notifications. The read that checks them has four more queries.
+const maxInlineWidth = kv.MaxWidth - 4
 
 // ErrNotificationPending reports an interrupted change that has taken effect, but may not have reached all kernels.
 var ErrNotificationPending = errors.New("the call was interrupted after its change, and before all subscribers acknowledged the change")
@@ -46,8 +47,10 @@ type notifier struct {
 	// that committed any other version may not have notified yet, or have died.
 	notifiedVersion atomic.Uint64
 	isRunning       atomic.Bool
+	// hasOtherChange means that the next round covers more than shared appends. isDelegate is set by AnnounceAppend.
+	hasOtherChange, isDelegate atomic.Bool
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
-	knownSubscribers atomic.Pointer[[]uint64]
+	knownSubscribers atomic.Pointer[lock.Subscribers]
 	lastInline       atomic.Pointer[inlineNotifications]
 }
 
@@ -58,11 +61,25 @@ type inlineNotifications struct {
 	recipients []uint64
 }
 
-func (o *notifier) getKnownSubscribers() []uint64 {
+func (o *notifier) getKnownSubscribers() lock.Subscribers {
 	if subscribers := o.knownSubscribers.Load(); subscribers != nil {
 		return *subscribers
 	}
-	return nil
+	return lock.Subscribers{}
+}
+
+func (o *notifier) expectsSubscribers() bool {
+	known := o.getKnownSubscribers()
+	return len(known.Readers)+len(known.Appenders) > 0
+}
+
+// listInlineRecipients omits the appenders if a round may delegate them.
+func (o *notifier) listInlineRecipients() []uint64 {
+	known := o.getKnownSubscribers()
+	if len(known.Appenders) >= lock.MinDelegateCount {
+		return known.Readers
+	}
+	return slices.Concat(known.Readers, known.Appenders)
 }
 
 // DescribeChange compares the next version of n with the current one, and sets its AttributeVersion and WasExecutable. With
@@ -93,16 +110,21 @@ func (o *notifier) markNotified(record *meta.Inode) {
 // CommitChanges commits operation with the subscriptions that changes require, and notes which notifications are due.
 func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) (revision txn.Revision, err error) {
 	var subscribed []*File
+	var areAppendOnly []bool
 	for _, change := range changes {
 		if n := m.files.GetSubscription(change.Inode); change.EndsUnlocked && m.needsSubscription(n) {
-			operation.Put(lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID), nil)
-			subscribed = append(subscribed, n)
+			var value []byte
+			if n.subscription.isOpenOnlyForAppends() {
+				value = []byte(meta.AppendOnlySubscription)
+			}
+			operation.Put(lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID), value)
+			subscribed, areAppendOnly = append(subscribed, n), append(areAppendOnly, value != nil)
 		}
 		if change.Broadcast != 0 {
 			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), nil)
 		}
 	}
-	if len(changes) == 1 && changes[0].AffectsKernels && len(m.files.GetSubscription(changes[0].Inode).notifier.getKnownSubscribers()) > 0 {
+	if len(changes) == 1 && changes[0].AffectsKernels && m.files.GetSubscription(changes[0].Inode).notifier.expectsSubscribers() {
 		revision, err = m.commitWithSubscribers(operation, changes[0])
 	} else {
 		revision, err = m.commitAndDetectSubscribers(operation, changes)
@@ -115,8 +137,8 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 			m.broadcasts.add(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast), revision.GetStoreRevision())
 		}
 	}
-	for _, n := range subscribed {
-		m.noteSubscription(n, revision)
+	for index, n := range subscribed {
+		m.noteSubscription(n, revision, areAppendOnly[index])
 	}
 	return revision, nil
 }
@@ -136,11 +158,11 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 		m.config.Locks.PlanNotifications(operation, n.inode.GetNumber(), recipients)
 		if revision, err = m.config.Transactions.Commit(operation); err == nil {
 			o.lastInline.Store(&inlineNotifications{m.incarnation.ID, revision, recipients})
-			o.noteChange(revision, true, operation.GetFormerHolders())
+			o.noteChange(change, revision, true, operation.GetFormerHolders())
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
-	if recipients := o.getKnownSubscribers(); !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
+	if recipients := o.listInlineRecipients(); !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
 		if commit(operation.Clone(), recipients); !errors.Is(err, kv.ErrConflict) { // A recipient may have left.
 			return revision, err
 		}
@@ -177,14 +199,17 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	}
 	for _, change := range changes {
 		if change.AffectsKernels {
-			m.files.GetSubscription(change.Inode).notifier.noteChange(revision, mayHaveSubscribers, operation.GetFormerHolders())
+			m.files.GetSubscription(change.Inode).notifier.noteChange(change, revision, mayHaveSubscribers, operation.GetFormerHolders())
 		}
 	}
 	return revision, nil
 }
 
-func (o *notifier) noteChange(revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Groups) {
+func (o *notifier) noteChange(change txn.Change, revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Groups) {
 	if mayHaveSubscribers || formerHolders != 0 {
+		if !change.IsSharedAppend {
+			o.hasOtherChange.Store(true)
+		}
 		o.formerHolders.Or(uint64(formerHolders))
 		o.changedRevision.RaiseTo(revision)
 		o.changeCount.Add(1)
@@ -214,18 +239,20 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 	return o.rounds.RunUntil(ctx, o.changeCount.Load(), func() (int64, error) {
 		changeCount := o.changeCount.Load()
 		revision := o.changedRevision.Load()
-		formerHolders := o.formerHolders.Swap(0)
-		var notified []uint64
+		round := lock.Round{FormerHolders: readlease.Groups(o.formerHolders.Swap(0)), MayDelegate: !o.hasOtherChange.Swap(false)}
 		if inline := o.lastInline.Load(); inline != nil && inline.sender == m.incarnation.ID && inline.revision == revision {
-			notified = inline.recipients
+			round.Notified = inline.recipients
 		}
-		var version []byte
 		if record := n.inode.GetRecord(); !txn.GetRecordRevision(record).Precedes(revision) {
-			version = encodeKernelVersion(record)
+			round.Version = encodeKernelVersion(record)
 		}
-		subscribers, err := m.notifyInEpoch(ctx, n, readlease.Groups(formerHolders), notified, version)
+		subscribers, err := m.notifyInEpoch(ctx, n, round)
+		if err == nil && round.MayDelegate && !subscribers.IsDelegated && o.isDelegate.Load() && n.HasReader() { // The earlier rounds have skipped this node too.
+			err = m.files.RefreshKernelCopy(ctx, n.inode)
+		}
 		if o.knownSubscribers.Store(&subscribers); err != nil {
-			o.formerHolders.Or(formerHolders)
+			o.formerHolders.Or(uint64(round.FormerHolders))
+			o.hasOtherChange.Store(true)
 		}
 		return changeCount, err
 	})
@@ -254,9 +281,10 @@ func (m *Manager) NotifyAfterChange(ctx context.Context, n *File) error {
 	return ErrNotificationPending
 }
 
-// NotifyInBackground covers the publications for which no call waits.
+// NotifyInBackground covers the publications for which no call waits. The appends to a shared log that is open here are left to its next
+// fsync or close, because each of its appenders would otherwise notify all others in each maintenance pass.
 func (m *Manager) NotifyInBackground(n *File) {
-	if o := &n.notifier; o.isDue() {
+	if o := &n.notifier; o.isDue() && (o.hasOtherChange.Load() || !n.HasReader()) {
 		m.config.Cache.RunInBackground(n.inode, &o.isRunning, func() { _ = m.NotifySubscribers(m.incarnation.Lifetime, n) })
 	}
 }
@@ -297,7 +325,7 @@ func (m *Manager) storeKernelVersion(n *File, version []byte) {
 	defer n.inode.Mutex.Unlock()
 	u, key := &n.subscription, lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID)
 	u.mutex.Lock()
-	hasKey, keyRevision := u.manager == m, u.revision
+	hasKey, keyRevision := u.manager == m && !u.isKeyAppendOnly, u.revision
 	if u.mutex.Unlock(); !hasKey {
 		return
 	}
@@ -305,7 +333,7 @@ func (m *Manager) storeKernelVersion(n *File, version []byte) {
 	keyRevision.RequireUnchanged(&operation, key)
 	operation.Put(key, version)
 	if revision, err := m.config.Transactions.Commit(&operation); err == nil {
-		m.noteSubscription(n, revision)
+		m.noteSubscription(n, revision, false)
 	}
 }
 

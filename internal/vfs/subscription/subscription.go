@@ -24,13 +24,15 @@ import (
 // lock, before that of a children lock, soon after a read lease, or else during the open. So a short open writes none.
 type subscription struct {
 	// mutex is taken after the inode's mutex.
-	mutex       sync.Mutex
-	readerCount int
+	mutex sync.Mutex
+	// readerCount includes the handles that only append, and readableCount does not.
+	readerCount, readableCount int
 	// opener is the thread that last opened the file for reading.
 	opener uint32
 	// manager wrote the key at revision. It is nil if there is no key.
-	manager  *Manager
-	revision txn.Revision
+	manager         *Manager
+	revision        txn.Revision
+	isKeyAppendOnly bool
 	// The key is due when timer fires, or when childrenLock is released. Both can be nil.
 	timer        atomic.Pointer[subscriptionTimer]
 	childrenLock *File
@@ -46,7 +48,7 @@ type subscription struct {
 func (u *subscription) getState(m *Manager) (hasReader, hasKey bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.readerCount > 0, u.manager == m
+	return u.readerCount > 0, u.hasKey(m)
 }
 
 func (m *Manager) needsSubscription(n *File) bool {
@@ -61,7 +63,7 @@ func (u *subscription) releaseIfClosed(n *File) {
 	}
 	if u.cancelDeferral(n); u.manager != nil {
 		u.manager.config.Transactions.DeferDeletion(lock.GetSubscriptionKey(n.inode.GetNumber(), u.manager.incarnation.ID), u.revision)
-		u.manager, u.revision = nil, txn.Revision{}
+		u.manager, u.revision, u.isKeyAppendOnly = nil, txn.Revision{}, false
 	}
 }
 
@@ -118,6 +120,9 @@ func (m *Manager) SubscribeForOpen(ctx context.Context, n *File) error {
 // SubscribeInBackground also runs in each maintenance pass, which covers a fence and a full store.
 func (m *Manager) SubscribeInBackground(n *File) {
 	hasReader, hasKey := n.subscription.getState(m)
+	if n.mayHaveBeenSkipped() {
+		m.files.MarkStale(n.inode)
+	}
 	isKeyDue := !hasKey && n.inode.GetMode() == metacache.Unlocked && n.subscription.timer.Load() != &m.leasedReaders
 	if hasReader && (isKeyDue || m.files.MayBeStale(n.inode)) {
 		m.config.Cache.RunInBackground(n.inode, &n.isSubscribing, func() { _ = m.subscribeAndRefresh(m.incarnation.Lifetime, n) })
@@ -228,29 +233,34 @@ func (m *Manager) commitAndSubscribe(operation *kv.Operation, n *File) (revision
 	return m.CommitChanges(operation, txn.Change{Inode: n.inode, EndsUnlocked: true})
 }
 
-func (m *Manager) noteSubscription(n *File, revision txn.Revision) {
+func (m *Manager) noteSubscription(n *File, revision txn.Revision, isAppendOnly bool) {
 	u := &n.subscription
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.manager, u.revision = m, revision
-	u.cancelDeferral(n)
+	if u.manager, u.revision, u.isKeyAppendOnly = m, revision, isAppendOnly; u.hasKey(m) {
+		u.cancelDeferral(n)
+	}
 	u.releaseIfClosed(n)
 }
 
-// AddReader counts a readable handle that the thread opener has opened.
-func (n *File) AddReader(opener uint32) {
+// AddReader counts a handle that the thread opener has opened. Unless isReadable, it only appends.
+func (n *File) AddReader(opener uint32, isReadable bool) {
 	u := &n.subscription
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.readerCount, u.opener = u.readerCount+1, opener
+	if u.readerCount, u.opener = u.readerCount+1, opener; isReadable {
+		u.readableCount++
+	}
 }
 
 // RemoveReader ends the subscription with the last reader.
-func (n *File) RemoveReader() {
+func (n *File) RemoveReader(isReadable bool) {
 	u := &n.subscription
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.readerCount--
+	if u.readerCount--; isReadable {
+		u.readableCount--
+	}
 	u.releaseIfClosed(n)
 }
 

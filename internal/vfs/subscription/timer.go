@@ -77,9 +77,9 @@ func (m *Manager) deferSubscription(n *File, leased *metacache.LeasedEntry) bool
 	u := &n.subscription
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.readerCount == 0 || u.manager == m {
+	if u.readerCount == 0 || u.hasKey(m) {
 		return true
-	} else if n.inode.GetMode() != metacache.Unlocked || !u.holdLease(m, leased.Revision) {
+	} else if u.manager == m || n.inode.GetMode() != metacache.Unlocked || !u.holdLease(m, leased.Revision) {
 		return false
 	}
 	// A later open does not postpone the subscription.

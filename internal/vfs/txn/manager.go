@@ -25,6 +25,8 @@ type Change struct {
 	Inode *metacache.Inode
 	// AffectsKernels means that the size or the permissions change.
 	AffectsKernels bool
+	// IsSharedAppend means that the commit only adds an append record.
+	IsSharedAppend bool
 	// EndsUnlocked means that this node holds no lock on the inode afterwards. It requires the inode's mutex.
 	EndsUnlocked bool
 	// Broadcast is 0 unless all members must pass the change to their kernels.

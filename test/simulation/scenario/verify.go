@@ -78,7 +78,7 @@ func (c *client) removeTree() {
 func (s *simulation) describeLeftoverKeys() string {
 	for _, class := range []meta.Class{
 		meta.ClassTombstone, meta.ClassAppend, meta.ClassAppendGate, meta.ClassCompactionOwner, meta.ClassOrphan, meta.ClassLock,
-		meta.ClassPin, meta.ClassSubscription, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
+		meta.ClassPin, meta.ClassSubscription, meta.ClassUnsavedAppend, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
 		meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassOrphanLog, meta.ClassAppender, meta.ClassOpenWriter, meta.ClassUsageLog, meta.ClassRetention,
 		meta.ClassSilence,
 	} {

@@ -297,6 +297,12 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/vfs/writeback$
             - github.com/leasefs/leasefs/internal/wait$
+        vfs-resume:
+          files: ["**/internal/vfs/resume/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - golang.org/x/sync/errgroup$
         vfs-execution:
           files: ["**/internal/vfs/execution/*.go", "!$test"]
           list-mode: strict

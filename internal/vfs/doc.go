@@ -21,6 +21,7 @@
 //	filedata, admission        buffered writes, their publication, and their quotas
 //	lockrange, writeowner,     advisory locks, and the writes and programs that they protect
 //	execution
+//	resume                     what the next incarnation takes back after a fence
 //
 // # Lock order
 //

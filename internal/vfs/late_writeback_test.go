@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -139,7 +138,7 @@ func TestOnlyTheDeadlineOfARecallEndsTheWaitForWriteback(t *testing.T) {
 	t.Parallel()
 	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 200*time.Second)
 	require.True(t, hasEnded)
-	require.ErrorIs(t, err, kv.ErrFenced)
+	require.NoError(t, err, "the next incarnation has taken the pages back")
 	hasEnded, err = dropPagesBesideBlockedWriteback(t, false, time.Hour)
 	require.False(t, hasEnded)
 	require.NoError(t, err)

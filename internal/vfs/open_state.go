@@ -16,6 +16,8 @@ type openState struct {
 	locks lockrange.Table
 	// isLinkable means that the file was created without a name, and has not had one since.
 	isLinkable atomic.Bool
+	// hasFailedSave means that a handle with Handle.hasFailedSave has been released while others are open.
+	hasFailedSave atomic.Bool
 	// splitAppend is set under the inode's mutex.
 	splitAppend  atomic.Pointer[splitAppend]
 	executions   execution.File
@@ -85,12 +87,21 @@ func (n *inode) failWriters(cause error) {
 	}
 }
 
-// dropOpenState forgets the hold, pin and advisory locks of a lost session.
-func (n *inode) dropOpenState() {
+// dropPin forgets the hold and pin of a lost session.
+func (n *inode) dropPin() {
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	n.pin.Drop()
+}
+
+// dropAdvisoryLocks follows their loss with the session s.
+func (n *inode) dropAdvisoryLocks(s *session) {
 	o := &n.open
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	n.pin.Drop()
+	for owner := range o.locks.GetRangeLockOwners() {
+		s.processLocks.SetHolder(owner, n.GetNumber(), false)
+	}
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
 	o.locks.Drop(func() {
 		for _, h := range o.handles {
@@ -151,7 +162,9 @@ func (s *session) tryAddHandle(h *Handle) (bool, error) {
 func (fs *FileSystem) removeHandle(h *Handle) {
 	o := &h.inode.open
 	o.mutex.Lock()
-	o.handles.remove(h)
+	if o.handles.remove(h); h.hasFailedSave.Load() {
+		o.hasFailedSave.Store(true)
+	}
 	if h.options.IsWritable {
 		o.writerCount--
 	}
@@ -160,6 +173,7 @@ func (fs *FileSystem) removeHandle(h *Handle) {
 	}
 	if h.inode.pin.Close(); len(o.handles) == 0 {
 		o.isMapped = false
+		o.hasFailedSave.Store(false)
 		o.splitAppend.Store(nil)
 	}
 	o.mutex.Unlock()

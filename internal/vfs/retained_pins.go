@@ -22,6 +22,29 @@ type retainedPins struct {
 	incarnations []uint64
 	// losses must be stored before that release, after which other nodes take them for those of a crash.
 	losses []lostWriter
+	// areaOwners has the closed incarnations that have kept their areas.
+	areaOwners []uint64
+}
+
+func (r *retainedPins) addAreas(id uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.areaOwners = append(r.areaOwners, id)
+}
+
+func (r *retainedPins) releaseAreas(ctx context.Context, s *session) error {
+	r.mutex.Lock()
+	owners := slices.Clone(r.areaOwners)
+	r.mutex.Unlock()
+	if len(owners) == 0 {
+		return nil
+	} else if err := membership.ReleaseAreas(ctx, s.Client, owners); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.areaOwners = slices.DeleteFunc(r.areaOwners, func(id uint64) bool { return slices.Contains(owners, id) })
+	return nil
 }
 
 // lostWriter is an incarnation whose revocation has marked an inode.
@@ -109,6 +132,9 @@ func (r *retainedPins) takeOver(next *session) {
 
 // releaseBefore releases the pins of the incarnations that preceded that of s, except those whose fence is still to come.
 func (r *retainedPins) releaseBefore(ctx context.Context, s *session) error {
+	if err := r.releaseAreas(ctx, s); err != nil {
+		return err
+	}
 	earlier := r.listBefore(s)
 	if len(earlier) == 0 {
 		return nil

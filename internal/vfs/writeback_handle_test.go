@@ -41,11 +41,11 @@ func TestWritebackThatAFenceRejectsMarksAClosedFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		fs, page := startNodeWithKernel(t, v, nil, cachelessKernel{}), make([]byte, 4096)
-		mapped, _ := createFile(t, fs, "log")
+		mapped, inode := createFile(t, fs, "log")
 		require.NoError(t, mapped.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 		_, err := mapped.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
-		for revokeAllLeases(t, v); fs.CheckHealth() == nil; {
+		for revokeAndMark(t, v, inode); fs.CheckHealth() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.Error(t, mapped.WritePages(ctx, 0, bytes.Repeat([]byte("s"), len(page))))

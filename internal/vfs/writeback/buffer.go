@@ -395,9 +395,7 @@ func (b *Buffer) ReplaceCachedChunks() {
 
 // Close frees the buffer's memory and finishes its allocations, whether or not it was published.
 func (b *Buffer) Close() {
-	for len(b.requests) > 0 {
-		b.finishOldestRequest()
-	}
+	b.FinishRequests()
 	for _, chunk := range b.chunks {
 		b.setData(chunk, nil)
 		b.setPatch(chunk, 0, nil)

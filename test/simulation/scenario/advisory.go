@@ -15,6 +15,8 @@ import (
 type heldLock struct {
 	meta.AdvisoryLock
 	inode, incarnation uint64
+	// hasPassedOn means that a member was granted a conflicting lock, so no later incarnation may take this one back.
+	hasPassedOn bool
 }
 
 func (c *client) writeUnderLock(f *openFile) {
@@ -44,7 +46,7 @@ func (c *client) runUnderLock(f *openFile, action func() (keepsOpen bool)) bool 
 		return !f.hasFailed
 	}
 	if from.incarnationID == f.incarnation.Load() {
-		f.lock = &heldLock{request, f.inode, from.incarnationID}
+		f.lock = &heldLock{AdvisoryLock: request, inode: f.inode, incarnation: from.incarnationID}
 		c.addLock(f.lock)
 	}
 	keepsOpen := action()
@@ -52,8 +54,11 @@ func (c *client) runUnderLock(f *openFile, action func() (keepsOpen bool)) bool 
 		c.closeFile(f)
 		return false
 	}
+	held := f.lock
 	c.forgetLock(f)
-	f.hasFailed = f.classify(f.handle.Unlock(request), callName("unlock")) == failed
+	if f.hasFailed = f.classify(f.handle.Unlock(request), callName("unlock")) == failed; !f.hasFailed && held != nil && held.hasPassedOn {
+		c.failf("advisory lock %+v was taken back after a conflicting grant", *held)
+	}
 	return !f.hasFailed
 }
 
@@ -71,8 +76,10 @@ func (s *simulation) addLock(granted *heldLock) {
 	defer s.monitor.mutex.Unlock()
 	for _, held := range s.heldLocks {
 		if held.inode == granted.inode && held.IsFlock == granted.IsFlock && (held.IsExclusive || granted.IsExclusive) &&
-			held.Start <= granted.End && granted.Start <= held.End && s.isMember[held.incarnation] && s.isMember[granted.incarnation] {
-			s.failf("advisory lock %+v was granted while %+v is held", *granted, *held)
+			held.Start <= granted.End && granted.Start <= held.End && s.isMember[granted.incarnation] {
+			if held.hasPassedOn = true; s.isMember[held.incarnation] {
+				s.failf("advisory lock %+v was granted while %+v is held", *granted, *held)
+			}
 		}
 	}
 	s.heldLocks = append(s.heldLocks, granted)

@@ -1,0 +1,39 @@
+Status: built.
+
+# The next incarnation takes back what nobody needed
+
+## Problem
+
+A [silent node](silent-members.md) is fenced as soon as one call needs one of its files. That failed every unfinished output of the node, and killed every lock holder.
+
+## Proofs
+
+| Taken back | Proof |
+|---|---|
+| Unfinished handles | The inode still has the old incarnation's entry. Each edit that knows of the revocation turns it into a mark |
+| A buffer | The inode has the same revision. One commit moves the entry and takes the exclusive lock, and the buffer is published before the mount serves |
+| Its chunks on the disk | They are copied from the old areas, whose retention still exists afterwards. A checksum alone would accept a reused block once in 2^32 |
+| Writable pages | The inode still names the old incarnation as its mapped writer. Their writeback waits for the verdict |
+| Advisory locks | Their key still exists. It now stays with the pins, and each conflicting grant deletes it |
+
+Package `resume` connects the last to the others. A lost lock's holder is killed and none of its writes continues, and a holder that loses a write is killed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the incarnation, and revoke single locks | On paper. Nothing would have to be taken back, but each kind of wait would need its own revocation, and a revoked id would no longer stay revoked |
+| A reader that gets `EIO` stores the mark | Rejected. A `tail` of a paused job's log would fail that job. So a file can give `EIO` during the pause, and be complete later |
+| Forget a lock whose unlock has failed at the fence | Rejected on paper. The holder's buffers would be published after the next holder has run. The unlock waits, is repeated, and then returns its error |
+| Take a file back after a failed `close` or `fsync` | Built first, and wrong: `PROGRAM > out; touch done` ignores that error and relies on the mark |
+
+The simulation found that the list of a process's written handles, which now outlasts a session, failed the release of a later lock for an earlier loss.
+It also checks that no lock is taken back after a conflicting grant, and that no validity outlasts a confirmed silence or a fence.
+
+## What still fails
+
+- Each pending call, as the promise says, and each call in the first 250 ms after the node learns of its fence, because the kernel may have queued it earlier. A failed `write` marks its output.
+- Buffered appends to a shared log, whose key becomes a mark at the fence.
+- A buffer whose publication has committed while its reply was lost.
+- All writable pages of a node that loses any advisory lock, because no request shows who has stored to them.
+- With the file fence, a buffer whose blocks another node's write has needed.

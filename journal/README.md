@@ -28,6 +28,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Slow leaders, lagging replicas and flapping nodes](decisions/slow-machines.md)
 - [The leader keeps its log on disk for a follower that is catching up](decisions/replica-catch-up.md)
 - [Stores to the holes of a mapping](decisions/reserved-holes.md)
+- [The next incarnation takes back what nobody needed](decisions/reclaim-after-a-fence.md)
 - [Retained writes](decisions/retained-writes.md)
 - [What a revoked incarnation keeps](decisions/retention-after-a-fence.md)
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)

@@ -17,7 +17,7 @@ The tombstone's transaction writes up to three `d` keys, and each release delete
 
 | Kept | Released by |
 |---|---|
-| Areas and member slot | The process closing its writer. A successor that holds the host's claim in the same boot. `fence release` or `fence --force`. The file fence keeps none |
+| Areas and member slot | The process closing its writer. A successor that holds the host's claim in the same boot. `fence release` or `fence --force`. With the file fence also its exit, or a write that needs the space |
 | Pins | The process, once its next incarnation has pinned every open file. Its exit, which the file fence sees. A successor on its host, in any boot. `recover`. The two commands |
 | Last read horizon, for orphans only | The same. Until then the reclaimer pins, for that incarnation, each orphan that existed at the fence and had a name at that horizon |
 

@@ -29,7 +29,7 @@ still run, which its retained pins show. A process that rejoins stores that in e
 | Fail once after every revocation | On paper. It would also fail after a crash, where ext4 and 0.5.0 succeed |
 | No exception for lock holders | On paper. SQLite tolerates no error from the sync of a hot journal, so one node's pause would fail a transaction on another |
 | Exempt a syncing process that holds a lock | On paper. It says nothing about the writer, which may run and have seen nothing |
-| **Exempt the entry of a writer that holds an `fcntl` lock** | Chosen. The fence kills that process, so for its files it is a crash. A write by any other process first clears the flag |
+| **Exempt the entry of a writer that holds an `fcntl` lock** | Chosen. That process is killed if it loses a write, so for its files it is a crash. A write by any other process first clears the flag |
 
 PostgreSQL 15 holds no such lock, but its recovery syncs every file and only logs the errors. After a pause of 10 s under `pgbench` it logged 4 of them on the same node and 3 on another,
 and started without a `PANIC` or an accept, with consistent balances. One run each.

@@ -215,7 +215,7 @@ func TestOtherNodeRefusesAFileOfANodeKilledWithItsWatchdog(t *testing.T) {
 	node.Pause()
 	require.NoError(t, unix.Kill(findWatchdog(t, node), unix.SIGKILL))
 	node.Kill()
-	require.Contains(t, shell.Execute(job.failingCall), "not connected")
+	require.Regexp(t, "not connected|connection abort", shell.Execute(job.failingCall)) // The second, if the kernel was still closing the connection.
 	var violation error
 	if unix.Rename(cluster.GetMount(1, job.name), cluster.GetMount(1, "published")) == nil {
 		violation = errors.New("the rename has followed a failed write")

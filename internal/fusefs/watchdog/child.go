@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,12 +18,13 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/hook"
 )
 
 const (
 	validityPollInterval = 200 * time.Millisecond
-	// takeoverTimeout ends the work before the abort, which can wait for a request that a thread of the dead node keeps open.
-	// What is left undone then stays in the state for the next node.
+	// takeoverTimeout lets the next node mount, and held requests proceed, while the takeover continues. That node takes the locks
+	// whose holders may be left from the state.
 	takeoverTimeout = 3 * time.Second
 	// sizeIncrement leaves the result of FIONREAD unchanged, which has 32 bits.
 	sizeIncrement = 1 << 32
@@ -111,17 +113,30 @@ func (c *child) takeOver(node int) error {
 	inodes := c.listInodes()
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		if err := killHolders(killer, c.state, noteKilledHolders); err != nil && !errors.Is(err, lockholder.ErrConnectionEnded) {
-			slog.Error("cannot kill the holders of advisory locks", "error", err)
+		for {
+			err := killHolders(killer, c.state, noteKilledHolders)
+			if err == nil || errors.Is(err, lockholder.ErrConnectionEnded) || c.HasEnded() {
+				return
+			}
+			slog.Error("cannot kill the holders of advisory locks; trying again", "error", err)
+			time.Sleep(restartDelay)
 		}
 	})
 	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }, new(backlog)) })
 	tasks.Go(func() { c.raiseSizes(inodes) })
-	waitWithTimeout(tasks.Wait)
-	if noteKilledHolders(); refuser.isNeeded() && !c.HasEnded() {
+	var areTasksFinished atomic.Bool
+	waitWithTimeout(func() {
+		tasks.Wait()
+		areTasksFinished.Store(true)
+	})
+	needsConnection := func() bool {
+		// The tasks can wait for a request that the log has no room for, which only the abort ends.
+		return (refuser.isNeeded() || (!areTasksFinished.Load() && !c.state.GetRequestLog().HasOverflowed())) && !c.HasEnded()
+	}
+	if noteKilledHolders(); needsConnection() {
 		close(refuser.takeoverEnded)
 		_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has exited.
-		for refuser.isNeeded() && !c.HasEnded() {
+		for needsConnection() {
 			time.Sleep(validityPollInterval)
 		}
 	}
@@ -153,6 +168,7 @@ func killHolders(killer *lockholder.Killer, state *mountstate.State, noteKilledH
 	if len(files) == 0 {
 		return nil
 	}
+	hook.Pause(hook.BeforeHolderSearch)
 	remaining, err := killer.KillDescriptorHolders(files)
 	if noteKilledHolders(); err != nil {
 		return err

@@ -3,7 +3,7 @@
 // The kernel serves cached pages without a request, so the child drops them when the node's locks are no longer valid. When the node
 // ends, the child takes over its connection and fails every request. It kills the holders of advisory locks, drops the pages, and
 // keeps calls from ending at the kernel's old file sizes. Before it fails a write, truncation or close, it has the file marked
-// unless the store already implies that mark. It aborts the connection once no open file can need a mark.
+// unless the store already implies that mark. It aborts the connection once all of that is done, and no open file can need a mark.
 //
 // The child shares the node's open file of /dev/fuse, so the requests that the node had read wait for it too. Its replies also free a killed
 // node: an invalidation of pages waits uninterruptibly for them. Such a thread keeps all descriptors open, so the file fence would not see the disk closed.

@@ -96,23 +96,27 @@ func TestModificationTimeOfAStoreUnderSustainedWrites(t *testing.T) {
 
 // Before Linux 6.16, no count shows a page whose writeback has just begun.
 func TestModificationTimeOfAStoreBesideItsFsync(t *testing.T) {
-	testfs.NewSuite(t, 2).RunWithTimeout("one page", func(t *testing.T, a, _ string) {
+	testfs.NewSuite(t, 2).RunWithTimeout("in another thread", func(t *testing.T, a, _ string) {
 		index := testfs.OpenFile(t, a+"/index", unix.O_WRONLY|unix.O_CREAT)
 		data := testfs.OpenFile(t, a+"/data", unix.O_RDWR|unix.O_CREAT)
-		require.NoError(t, data.Truncate(pageBytes))
-		require.NoError(t, useMapping(data, pageBytes, func(mapping []byte) error {
-			for round := range 300 {
-				require.NoError(t, testfs.CopyInKernel(mapping, []byte{byte(round)}))
-				testfs.RunConcurrently(t, 2, func(worker int) error {
-					if worker == 0 {
-						time.Sleep(time.Duration(round%30) * 10 * time.Microsecond)
-						return data.Sync()
+		require.NoError(t, data.Truncate(16*pageBytes))
+		require.NoError(t, useMapping(data, 16*pageBytes, func(mapping []byte) error {
+			testfs.RepeatDuring(t, func() error {
+				time.Sleep(200 * time.Microsecond)
+				return data.Sync()
+			}, func() error {
+				for round, start := 0, time.Now(); round < 500 && time.Since(start) < 30*time.Second; round++ {
+					err := errors.Join(testfs.CopyInKernel(mapping[round%16*pageBytes:], []byte("s")), ignoreLength(index.WriteAt([]byte("i"), 1)), data.Sync())
+					dataInfo, dataErr := data.Stat()
+					indexInfo, indexErr := index.Stat()
+					if err = errors.Join(err, dataErr, indexErr); err != nil {
+						return err
+					} else if dataInfo.ModTime().After(indexInfo.ModTime()) {
+						return fmt.Errorf("the data is newer than its index in round %d", round)
 					}
-					return ignoreLength(index.WriteAt([]byte("i"), 1))
-				})
-				dataTime, indexTime := testfs.GetDescriptorStat(t, data).Mtim, testfs.GetDescriptorStat(t, index).Mtim
-				require.LessOrEqual(t, dataTime.Nano(), indexTime.Nano(), "round %d", round)
-			}
+				}
+				return nil
+			})
 			return nil
 		}))
 	})

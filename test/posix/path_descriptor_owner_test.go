@@ -86,7 +86,11 @@ func checkOwnersAfterAFence(t *testing.T, updatesOwners bool) {
 	}
 	sockets := map[string]int{}
 	for name, c := range cases {
-		testfs.WriteFile(t, cluster.GetMount(0, name), "")
+		if name == "link" { // For a regular file, may_linkat refreshes the owner.
+			require.NoError(t, unix.Mkfifo(cluster.GetMount(0, name), 0o644))
+		} else {
+			testfs.WriteFile(t, cluster.GetMount(0, name), "")
+		}
 		require.NoError(t, unix.Chown(cluster.GetMount(0, name), owner.uid, c.oldGID))
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 		require.NoError(t, err)

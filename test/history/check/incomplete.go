@@ -46,7 +46,10 @@ func removeUnreadableByte(o operation, operations, faults []operation) operation
 		return o
 	}
 	read := o
-	if read.Action, read.Name, read.Error = history.Read, "", "EIO"; IsReadOfIncompleteOutput(read, operations, faults) {
+	if o.Workload != history.Archives { // Only there does Name identify the file, not the system call.
+		read.Name = ""
+	}
+	if read.Action, read.Error = history.Read, "EIO"; IsReadOfIncompleteOutput(read, operations, faults) {
 		o.Size--
 	}
 	return o

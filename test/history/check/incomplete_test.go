@@ -45,3 +45,27 @@ func TestOnlyAnUnacknowledgedOutputMayHaveAnUnreadableByte(t *testing.T) {
 	require.EqualValues(t, history.WordSize, removeUnreadableByte(operations[2], operations, operations[1:2]).Size)
 	require.Equal(t, stat.Size, removeUnreadableByte(operations[2], operations, nil).Size, "without a fault")
 }
+
+func TestOnlyAnArchiveFileWithAFailedWriteMayHaveAnUnreadableByte(t *testing.T) {
+	const length = 2 * history.WordSize
+	for name, testCase := range map[string]struct {
+		firstError, secondError string
+		size                    int64
+		isAllowed               bool
+	}{
+		"failed write":                   {"EIO", "", length + 1, true},
+		"acknowledged write":             {"", "", length + 1, false},
+		"failed write of another file":   {"", "EIO", length + 1, false},
+		"size below that of a past stat": {"EIO", "", history.WordSize + 1, false},
+	} {
+		write := func(file, failure string) operation {
+			return operation{Workload: history.Archives, Object: "group", Action: history.Write, Name: file, Stamp: 1, Length: length, Error: failure}
+		}
+		stat := func(size int64) operation {
+			return operation{Workload: history.Archives, Object: "group", Action: history.Stat, Name: "1/1", Node: 1, Stamp: 1, Size: size, Mode: history.ExtractedMode}
+		}
+		operations := assignTimes([]operation{write("1/1", testCase.firstError), write("1/2", testCase.secondError), stat(length), stat(testCase.size)})
+		operations[3] = removeUnreadableByte(operations[3], operations, nil)
+		require.Equal(t, testCase.isAllowed, checkArchives(operations) == nil, name)
+	}
+}

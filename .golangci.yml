@@ -67,8 +67,8 @@ linters:
           allow:
             - $gostd
             - github.com/leasefs/leasefs/internal/hook$
-        vfs-sqlitewal:
-          files: ["**/internal/vfs/sqlitewal/*.go", "!$test"]
+        sqlitewal:
+          files: ["**/internal/sqlitewal/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
@@ -232,7 +232,7 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/metacache$
             - github.com/leasefs/leasefs/internal/vfs/monotonic$
             - github.com/leasefs/leasefs/internal/vfs/pageset$
-            - github.com/leasefs/leasefs/internal/vfs/sqlitewal$
+            - github.com/leasefs/leasefs/internal/sqlitewal$
             - github.com/leasefs/leasefs/internal/vfs/subscription$
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/wait$
@@ -303,6 +303,19 @@ linters:
           allow:
             - $gostd
             - golang.org/x/sync/errgroup$
+        vfs-splitwrite:
+          files: ["**/internal/vfs/splitwrite/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/vfs/filedata$
+            - github.com/leasefs/leasefs/internal/vfs/inodelock$
+            - github.com/leasefs/leasefs/internal/vfs/kernelcopy$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/subscription$
+            - github.com/leasefs/leasefs/internal/wait$
         vfs-execution:
           files: ["**/internal/vfs/execution/*.go", "!$test"]
           list-mode: strict

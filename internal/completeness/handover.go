@@ -10,6 +10,7 @@ type WriterState struct {
 	IsUsed, HasWritten, HasUnsavedWrite                   bool
 	HasRefusedWrite, HasSeenOtherWriter, HasWritablePages bool
 	IsLockHolder, HasUnlockedWriter                       bool
+	CommitOffset                                          uint64
 }
 
 // Export returns the state of w.
@@ -20,7 +21,7 @@ func (f *File) Export(w *Writer) WriterState {
 		Access: w.access, IsActive: w.isActive, Kind: w.kind, WriteKind: w.writeKind, ClosedKind: w.closedKind,
 		IsUsed: w.isUsed, HasWritten: w.hasWritten, HasUnsavedWrite: w.hasUnsavedWrite,
 		HasRefusedWrite: w.hasRefusedWrite, HasSeenOtherWriter: w.hasSeenOtherWriter, HasWritablePages: w.hasWritablePages,
-		IsLockHolder: w.isLockHolder, HasUnlockedWriter: w.hasUnlockedWriter,
+		IsLockHolder: w.isLockHolder, HasUnlockedWriter: w.hasUnlockedWriter, CommitOffset: w.commits.GetCommitOffset(),
 	}
 }
 
@@ -30,6 +31,7 @@ func (f *File) Import(w *Writer, state WriterState) {
 		return
 	}
 	f.Open(w, state.Access, state.HasSeenOtherWriter)
+	w.commits.SetCommitOffset(state.CommitOffset)
 	f.update(w, func() {
 		w.kind, w.writeKind, w.closedKind = state.Kind, state.WriteKind, state.ClosedKind
 		w.isUsed, w.hasWritten, w.hasUnsavedWrite = state.IsUsed, state.HasWritten, state.HasUnsavedWrite

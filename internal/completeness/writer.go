@@ -1,6 +1,9 @@
 package completeness
 
-import "github.com/leasefs/leasefs/internal/meta"
+import (
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/sqlitewal"
+)
 
 // Access describes the open of a writable handle.
 type Access struct {
@@ -29,6 +32,8 @@ func (a Access) getKind() meta.WriterKind {
 // Writer is the state of one handle, which the mutex of its File guards. The zero value is a read-only handle.
 type Writer struct {
 	access Access
+	// commits needs no mutex.
+	commits sqlitewal.CommitDetector
 	// isActive is true from File.Open until the handle is closed or fails.
 	isActive bool
 	// kind is meta.Finished unless the handle is unfinished. A write raises it to writeKind.

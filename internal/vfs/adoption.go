@@ -44,8 +44,7 @@ type HandleState struct {
 	Failure      string
 	FailureErrno syscall.Errno
 	// WriterProcesses has the process of each WriteOptions.Owner that has written since its last Flush.
-	WriterProcesses    map[uint64]uint32
-	SQLiteCommitOffset uint64
+	WriterProcesses map[uint64]uint32
 
 	HasChangedFile, HasReadUnfinishedFile, ReportsFailure, IsSubscribed, IsLinkable, IsKernelStale bool
 }
@@ -59,7 +58,6 @@ func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle 
 	h.hasChangedFile.Store(state.HasChangedFile)
 	h.hasReadUnfinishedFile.Store(state.HasReadUnfinishedFile)
 	h.reportsFailure.Store(state.ReportsFailure)
-	h.commits.SetCommitOffset(state.SQLiteCommitOffset)
 	h.locks.NoteFlush() // That only costs other nodes a recall.
 	if state.FailureErrno == syscall.ENOSPC || state.FailureErrno == syscall.EFBIG {
 		h.fail(state.FailureErrno)

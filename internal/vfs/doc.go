@@ -19,6 +19,7 @@
 //	kernelcopy                 the kernel's size, permissions and pages of a file
 //	inodelock                  waits for locks, recalls and releases
 //	filedata, admission        buffered writes, their publication, and their quotas
+//	splitwrite                 write calls that arrive in several pieces
 //	lockrange, writeowner,     advisory locks, and the writes and programs that they protect
 //	execution
 //	resume                     what the next incarnation takes back after a fence

@@ -146,11 +146,11 @@ func (f fileHooks) WaitForCriticalSection(n *metacache.Inode) {
 }
 
 func (f fileHooks) LockInodeForRelease(n *metacache.Inode) error {
-	return f.session.lockInodeForRelease(getInode(n))
+	return f.session.splitWrites.LockInodeForRelease(&getInode(n).split)
 }
 
 func (f fileHooks) StartFillWait() (finish func()) {
-	return f.session.fs.startFillWait()
+	return f.session.fs.fills.StartWait()
 }
 
 func (f fileHooks) WaitForCreation(n *metacache.Inode) error {

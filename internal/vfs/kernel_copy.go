@@ -107,11 +107,11 @@ func (c fileContent) HasUnpublishedWrites() bool    { return c.inode.data.HasUnp
 func (c fileContent) HasPendingAppends() bool       { return c.inode.appends.IsPending() }
 func (c fileContent) CountBlockedBytes() uint64     { return c.inode.appends.CountBlockedBytes() }
 func (c fileContent) CountWriters() int             { return c.inode.open.countWriters() }
-func (c fileContent) IsAwaitingPiece() bool         { return c.inode.isAwaitingPiece() }
+func (c fileContent) IsAwaitingPiece() bool         { return c.inode.split.IsAwaitingPiece() }
 func (c fileContent) IsOpen() bool                  { return c.inode.open.countHandles() > 0 }
 func (c fileContent) AllowsWritableMapping() bool   { return c.inode.allowsWritableMapping() }
 func (c fileContent) MayHaveWritableMapping() bool  { return c.inode.mayHaveWritableMapping() }
-func (c fileContent) EndSplitWrite()                { c.inode.open.splitAppend.Swap(nil).releaseReservation() }
+func (c fileContent) EndSplitWrite()                { c.inode.split.End() }
 
 func (c fileContent) HasReadableHandle() bool {
 	return c.inode.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly })

@@ -33,7 +33,7 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 		n.completeness.NoteLoss(meta.UnreportedLoss)
 	}
 	if pages := n.kernel.GetPages(); pages != nil {
-		pages.Recovery.Cancel()
+		pages.CancelRepair()
 	}
 	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
@@ -63,7 +63,7 @@ func (h *Handle) failUnsynchronizedWrite(cause error) {
 
 // ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err.
 func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
-	if errors.Is(err, kv.ErrFenced) && !h.commits.IsCommit(offset) {
+	if errors.Is(err, kv.ErrFenced) && !h.writer.MustBeSynchronous(offset) {
 		h.failUnsynchronizedWrite(err)
 	}
 }

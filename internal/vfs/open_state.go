@@ -18,10 +18,8 @@ type openState struct {
 	isLinkable atomic.Bool
 	// hasFailedSave means that a handle with Handle.hasFailedSave has been released while others are open.
 	hasFailedSave atomic.Bool
-	// splitAppend is set under the inode's mutex.
-	splitAppend  atomic.Pointer[splitAppend]
-	executions   execution.File
-	writerProbes writerProbes
+	executions    execution.File
+	writerProbes  writerProbes
 
 	mutex   sync.Mutex
 	handles handleSet
@@ -174,7 +172,7 @@ func (fs *FileSystem) removeHandle(h *Handle) {
 	if h.inode.pin.Close(); len(o.handles) == 0 {
 		o.isMapped = false
 		o.hasFailedSave.Store(false)
-		o.splitAppend.Store(nil)
+		h.inode.split.Forget()
 	}
 	o.mutex.Unlock()
 	fs.table.release(h.inode)

@@ -42,7 +42,7 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 }
 
 func (n *inode) describeForAdmission(offset uint64, length int, options WriteOptions) admission.Write {
-	if pending := n.open.splitAppend.Load(); pending == nil || pending.callID != options.Call.ID {
+	if !n.split.IsPending(options.Call) {
 		length = max(length, int(options.Call.Length)) // The refusal of a later piece would cut the append.
 	}
 	return admission.Write{Offset: offset, Length: length, IsAppend: options.IsAppend, PrefersSharedAppend: n.appends.IsPreferred()}

@@ -55,7 +55,7 @@ func (r *resumption) suspend(n *inode, mayKeepPages bool) *suspendedFile {
 		}
 	}
 	// The key of a shared appender has become a mark at the fence. A call that is between its pieces has failed.
-	isWhole := len(writers) > 0 && record != nil && record.Revision != 0 && !s.appender.IsRegistered(&n.appends) && n.open.splitAppend.Load() == nil
+	isWhole := len(writers) > 0 && record != nil && record.Revision != 0 && !s.appender.IsRegistered(&n.appends) && !n.split.IsPieceDue()
 	if hasWrites && isWhole && !n.completeness.HasLoss() && (mayKeepPages || !f.writes.HasPages) {
 		f.claim = s.data.Suspend(&n.data, f.writes.HasPages)
 	}

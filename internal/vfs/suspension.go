@@ -39,7 +39,7 @@ func (fs *FileSystem) DropPages() error {
 	fs.refusesPageFills.Store(true)
 	s := fs.session.Load()
 	// A release also finds out whether the call of an incomplete write has ended.
-	return s.runOnMatchingInodes(func(n *inode) bool { return n.kernel.HasPages() || n.isPieceDue() }, func(n *inode) error { return s.inodeLocks.Release(&n.lock) })
+	return s.runOnMatchingInodes(func(n *inode) bool { return n.kernel.HasPages() || n.split.IsPieceDue() }, func(n *inode) error { return s.inodeLocks.Release(&n.lock) })
 }
 
 // CancelSuspension undoes StopCaching and DropPages.
@@ -50,11 +50,11 @@ func (fs *FileSystem) CancelSuspension() {
 
 // HasIncompleteWrite reports whether a write call has further pieces to come.
 func (fs *FileSystem) HasIncompleteWrite() bool {
-	return slices.ContainsFunc(fs.table.listAll(), (*inode).isPieceDue)
+	return slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool { return n.split.IsPieceDue() })
 }
 
 // IsAwaitingPiece reports whether the next write to the file continues a call.
-func (h *Handle) IsAwaitingPiece() bool { return h.inode.isPieceDue() }
+func (h *Handle) IsAwaitingPiece() bool { return h.inode.split.IsPieceDue() }
 
 // PublishForHandover follows the last call of a program. It releases all locks, and leaves an entry for each unfinished handle.
 func (fs *FileSystem) PublishForHandover() error {
@@ -137,7 +137,7 @@ func (h *Handle) Export() HandleState {
 	state := HandleState{
 		Inode: n.GetNumber(), Options: h.options, Writer: n.completeness.Export(&h.writer), Record: exportRecord(n.GetRecord()),
 		HasChangedFile: h.hasChangedFile.Load(), HasReadUnfinishedFile: h.hasReadUnfinishedFile.Load(), ReportsFailure: h.reportsFailure.Load(),
-		IsSubscribed: h.IsSubscribed(), IsLinkable: n.open.isLinkable.Load(), IsKernelStale: n.kernel.MayBeStale() || n.kernel.IsRefreshing(), SQLiteCommitOffset: h.commits.GetCommitOffset(),
+		IsSubscribed: h.IsSubscribed(), IsLinkable: n.open.isLinkable.Load(), IsKernelStale: n.kernel.MayBeStale() || n.kernel.IsRefreshing(),
 		WriterProcesses: h.fs.session.Load().writeOwners.ListWriters(h),
 	}
 	if failure := h.getFailure(); failure != nil {

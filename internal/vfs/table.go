@@ -7,6 +7,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/splitwrite"
 )
 
 // table is the metacache.Table of a FileSystem, with the state that this package keeps for each inode.
@@ -21,6 +22,7 @@ func newInode() (*metacache.Inode, metacache.File) {
 	n.appends.Initialize(&n.Inode, &n.completeness)
 	n.lock.Initialize(&n.Inode, &n.subscription, &n.kernel, &n.appends, fileContent{n})
 	n.data.Initialize(filedata.Parts{Inode: &n.Inode, Lock: &n.lock, Kernel: &n.kernel, Appends: &n.appends, Contents: &n.contents, Completeness: &n.completeness}, fileContent{n})
+	n.split.Initialize(splitwrite.Parts{Inode: &n.Inode, Lock: &n.lock, Kernel: &n.kernel, Data: &n.data, Subscription: &n.subscription})
 	return &n.Inode, n
 }
 

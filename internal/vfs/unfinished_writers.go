@@ -15,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/appendlog"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
-	"github.com/leasefs/leasefs/internal/vfs/sqlitewal"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -43,9 +42,9 @@ func (h *Handle) openWriter(s *session, name string, creates bool) {
 	if options := h.options; options.IsWritable {
 		access := completeness.Access{
 			IsWriteOnly: options.IsWriteOnly, IsAppend: options.IsAppend, Creates: creates, Truncates: options.Truncates,
-			IsDatabase: !options.IsWriteOnly && sqlitewal.IsJournalName(name), IsProgram: h.inode.isProgram(),
+			IsProgram: h.inode.isProgram(),
 		}
-		if options.IsAppend {
+		if access.NoteName(name); options.IsAppend {
 			access.Node = max(crc32.ChecksumIEEE([]byte(s.NodeName)), 1)
 		}
 		h.inode.completeness.Open(&h.writer, access, options.IsAppend && len(h.inode.listOtherWriters(s, meta.Update)) > 0)

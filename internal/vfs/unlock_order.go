@@ -2,15 +2,11 @@ package vfs
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/vfs/filedata"
-	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // An advisory lock can protect any file, and a read on another node recalls no buffered write. So a lock ends, or is
@@ -59,38 +55,9 @@ func (s *session) publishForUnlock(h *Handle) error {
 	n := s.fs.table.acquire(h.inode.GetNumber())
 	defer s.fs.table.release(n)
 	err := n.data.WaitForPublication(s.Lifetime, func() error {
-		return cmp.Or(s.appender.Publish(s.Lifetime, &n.appends), s.syncBufferBetweenCalls(n, h.options.PID))
+		return cmp.Or(s.appender.Publish(s.Lifetime, &n.appends), s.splitWrites.SyncBetweenCalls(&n.split, h.options.PID))
 	})
 	err = cmp.Or(n.data.GetUnlockError(err), s.subscriptions.NotifySubscribers(s.Lifetime, &n.subscription))
 	n.storeLoss(s.Lifetime, s)
 	return cmp.Or(h.getFailure(), err)
-}
-
-// syncBufferBetweenCalls is SyncBuffer at an instant when no write call is incomplete. The buffer can also hold
-// earlier calls, so it is published regardless after splitAppendTimeout. A call can end without a request, which a probe shows.
-func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
-	ctx, cancel := context.WithCancel(s.Lifetime)
-	defer cancel()
-	bufferedSince, deadline := n.data.GetBufferedSince(), s.Now()+splitAppendTimeout
-	var probeDone <-chan struct{}
-	for probeTime := s.Now() + pieceDelay; bufferedSince != 0; {
-		if err := s.metadata.LockInode(s.Lifetime, &n.Inode); err != nil {
-			return err
-		} else if n.data.GetBufferedSince() != bufferedSince {
-			n.Mutex.Unlock()
-			break
-		} else if !n.isPieceDue() || s.Now() >= deadline {
-			err = s.data.PublishBuffer(&n.data, filedata.KeepLock)
-			n.Mutex.Unlock()
-			return err
-		}
-		n.Mutex.Unlock()
-		if s.Now() >= probeTime && (probeDone == nil || wait.IsClosed(probeDone)) {
-			probeDone, probeTime = s.kernel.StartInodeLockProbe(ctx, &n.kernel, opener), s.Now()+pieceDelay
-		}
-		if err := wait.Sleep(s.Lifetime, kernelcopy.InodeLockPollInterval); err != nil {
-			return err
-		}
-	}
-	return nil
 }

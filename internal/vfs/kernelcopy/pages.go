@@ -10,7 +10,6 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/monotonic"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
-	"github.com/leasefs/leasefs/internal/vfs/sqlitewal"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -33,7 +32,7 @@ type Pages struct {
 	hasExpiredPages  atomic.Bool
 	// invalidationCount rises before an invalidated page leaves the set. The writeback of the first awaitedInvalidationCount has arrived.
 	invalidationCount, awaitedInvalidationCount atomic.Int64
-	Recovery                                    sqlitewal.IndexRecovery
+	repairState
 	// sizeLimit is the offset from which the kernel may zero pages, or noSizeLimit. It is written under the inode's mutex.
 	sizeLimit atomic.Uint64
 	// staleTailOffset is the size before an extension, until the next fill of its page, and otherwise 0. The inode's mutex guards it.

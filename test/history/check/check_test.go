@@ -309,6 +309,7 @@ func TestCheckErrors(t *testing.T) {
 		"EINTR of a wait for a lock":       {[]operation{{Action: history.LockShared, IsBlocking: true, Error: interrupted}}, ""},
 		"EINTR of a lock attempt":          {[]operation{{Action: history.LockShared, Error: interrupted}}, "no fault may cause"},
 		"EINTR of a close":                 {[]operation{fault, withLateReturn(operation{Action: history.Close, Error: interrupted})}, "no fault may cause"},
+		"EIO after a common outage":        {[]operation{{Workload: history.Faults, Action: CommonOutage, Node: history.AllNodes, Return: 199 * second}, failure}, "no such fault"},
 		"EIO on a full volume":             {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
 		"fsync after a lost write":         {[]operation{fault, lostWrite, failedSync("f#1")}, ""},
 		"second fsync after it":            {[]operation{fault, lostWrite, failedSync("f#1"), failedSync("f#2")}, "no such fault"},

@@ -17,6 +17,9 @@ const FullVolume history.Action = "full_volume"
 // QuotaLimit is the Action of the only fault that may cause EDQUOT. It may cause no other error.
 const QuotaLimit history.Action = "quota_limit"
 
+// CommonOutage is the Action of a fault that cuts all nodes off from the store. It fences none, so it may only let a signal interrupt a call.
+const CommonOutage history.Action = "common_outage"
+
 const quotaExceeded = "EDQUOT"
 
 // MachineFailure is the Action of a fault that also ends the recorder, so that its calls never return.
@@ -119,6 +122,7 @@ func mayCauseError(fault, failure operation) bool {
 	return (!fault.HasNoExit || failure.Error != "ENOTCONN" && failure.Error != "ECONNABORTED") &&
 		(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
 		(failure.Error == quotaExceeded) == (fault.Action == QuotaLimit) &&
+		(fault.Action != CommonOutage || failure.Error == interrupted) &&
 		fault.Call <= failure.Return
 }
 

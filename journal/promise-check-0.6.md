@@ -1,4 +1,4 @@
-Status: a record of the independent check of 0.6.0, up to 821d2db. Find 9 is open.
+Status: a record of two independent checks of 0.6.0, up to 821d2db and dde8cfa. Finds 9, 11 and 13 to 15 were open when each was written.
 
 # Checking the promises of 0.6.0
 
@@ -76,3 +76,47 @@ after a writer of that file has failed, and accepts a failed page fault on a sto
 
 Separate machines, 48 mounts, other kernels, SCSI and NVMe reservations, power loss, paused virtual machines, a full store, upgrades, restores, containers and io_uring.
 P4 was checked through file contents, without a trace of the disk. Outputs at a quota's limit were not run. Each fault ran only a few times, so rare races can remain.
+
+# Second check: silent members, broadcasts, kept connections and reloads
+
+The checker again wrote none of the product's code. The runs used 848b7ae, 6484325, 380c4c5 and dde8cfa, the default `--fence-grace`, and 2 to 4 nodes.
+Up to seven clusters shared four cores, at load averages of 150 to 450. No run lost saved data or returned old file content.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1 to P5 | Fault matrix: 24 runs of 18 faults, 8 of them with a reload. The 21 with a verdict have 134,825 events | Held. The other three are finds 11, 12 and 15 |
+| P1 to P5 | Histories with overlapping faults: seed 11, and 12 twice. 39 faults, 512,881 calls | Held, with the reports below |
+| P1 to P5 | Simulation at 848b7ae: 1,000 seeds from 7100000, and 2,000 from 7200000 | Passed |
+| No consumer accepts a partial output | The matrix; the pipelines after a reload and a kill, with `cat`, `cp`, `rsync`, `tar`, `shutil` and `ln`; Snakemake with samtools across a kill | Held. Only two updates and a shared log were readable, as documented |
+| A silent node serves nothing old | 13 kinds of cached state, each across a pause, and across a partition with a leader's death | Held. A call that was pending at a fence got an error. After a directory rename, `os.path.exists` then found neither name, which an `EIO` would explain |
+| Databases recover | SQLite, LMDB, `numpy.memmap` and locked counters through 6 reloads and 5 faults | None of 4,700 acknowledged transactions was lost or repeated. SQLite again reported a malformed image during disk errors, and LMDB one `EIO` after another node's crash |
+| Renames, owners and append positions reach all nodes | 834 racing directory renames, 879 calls of `chown` and 2,647 appends, beside `getcwd`, `statx` and `sendfile` | No rename succeeded twice, and no position or size was old. Finds 13 and 14 |
+| Holders of lost locks are killed | Six holders, and a watchdog that is stopped for 3.5 s during its search | Find 10 |
+
+The histories had 72 reports. Nine are `EIO` on a healthy node right after the fence of another; the seven that were looked up had a marked file. Of the rest, one is the unreadable byte, one a fault in a mapping that was open
+across a fence, and one an `EINTR` after a `SIGSTOP` and a lost quorum. The other 60 are slow calls of up to 127 s, mostly renames, in the run of seed 12 that shared its cores
+with four clusters. Its repetition without them had none, but ended before the last two faults. Those stalls were not traced.
+
+| | Find | State |
+|---|---|---|
+| 10 | A watchdog that needed over 3 s aborted the connection, and so killed none of six lock holders. The next mount refused their changes, but one with a shared lock read two files of different versions without an error. On this loaded machine, a node's own searches took 5 and 10 s | Fixed in 4142904, and confirmed |
+| 11 | One of four runs that killed a node during another's reload left both without a mount, for the 90 s until the run ended. The successor, the fallback and the restarted node each joined, and then timed out. From the code, `applyMarkRequestsAtJoin` can wait for the retired incarnation, which renews its lease and serves no recall. That was not traced | Reported |
+| 12 | After a clean stop, a shared log was unreadable on all nodes | Not seen in two runs after d8b4e30, which fixes that symptom |
+| 13 | During a reload of 12 s, whose update of the kernel timed out after 1 s, `getcwd` on that node missed two acknowledged renames | Reported. Four shorter reloads did not repeat it |
+| 14 | Without a fault, 3 of 1,966 sequences with `../NAME` got `ESTALE` while nodes moved an ancestor 10 times a second. In an overloaded run, `getcwd` had `.leasefs-moved-ID` on all four nodes | Both are documented, and neither is a known issue. 300 renames from one node gave no wrong path |
+| 15 | A node was killed during the first appends of four nodes to a new log, which was then unreadable | Presumably the log was not yet shared, as in find 9 |
+
+One report of the repository's own history checker was its error: it cleared the name of an archive file before it looked for that file's failed write, and so rejected the unreadable byte. dde8cfa fixes that.
+
+## Changed tests
+
+The review read the diffs of the tests for unreadable bytes, lock holders, overlapping nodes, silent members, orphans, broadcasts, NBD and mixed versions. It ran no mutants.
+Each replacement is as strict as its predecessor, or the tested behavior is gone. These changes reduce coverage:
+
+- `test/harness` and the directed fault tests set a grace of 5 s, so most mount tests do not run the default. The random faults use it for odd seeds.
+- The tests of moved directories and `TestOneOfTwoEqualRenamesSucceeds` skip the broadcast through a hook. The racing renames above ran with it.
+- `TestSettingsOfReleasedVersionsAreAccepted` was removed with two settings of released versions. The changelog has that upgrade step.
+
+## Not tested in the second check
+
+The list above still applies. This check also omitted etcd, a lost NBD link, `umount -f`, a node's death during its own reload, and a full volume.

@@ -35,7 +35,7 @@ type suspendedFile struct {
 // suspend requires the inode's Mutex, and precedes the end of its lock. It returns nil if the file has nothing to take back.
 func (r *resumption) suspend(n *inode, mayKeepPages bool) *suspendedFile {
 	s, record := r.lost, n.GetRecord()
-	f := &suspendedFile{resumption: r, inode: n, writes: resume.Writes{HasPages: n.kernel.MayHaveDirtyPages()}}
+	f := &suspendedFile{resumption: r, inode: n, writes: resume.Writes{HasBuffer: n.data.HasUnpublishedWrites(), HasPages: n.kernel.MayHaveDirtyPages()}}
 	var writers []*Handle
 	n.open.hasHandle(func(h *Handle) bool {
 		if h.options.IsWritable {
@@ -44,7 +44,7 @@ func (r *resumption) suspend(n *inode, mayKeepPages bool) *suspendedFile {
 		return false
 	})
 	isListed := record != nil && completeness.GetEntry(record, s.ID) != meta.Finished
-	hasWrites := isListed || f.writes.HasPages || n.data.HasUnpublishedWrites()
+	hasWrites := isListed || f.writes.HasPages || f.writes.HasBuffer
 	if !hasWrites && len(f.ListLocks()) == 0 {
 		return nil
 	}

@@ -30,10 +30,24 @@ Package `resume` connects the last to the others. A lost lock's holder is killed
 The simulation found that the list of a process's written handles, which now outlasts a session, failed the release of a later lock for an earlier loss.
 It also checks that no lock is taken back after a conflicting grant, and that no validity outlasts a confirmed silence or a fence.
 
+## Results
+
+`fault_matrix.py`, 4 nodes on 4 shared cores, one run each. No history had a violation, and no consumer accepted a partial file.
+
+| Fault | Fences | Running jobs that failed |
+|---|---|---|
+| All nodes cut off for 60 s | 0 | 0 of 22 |
+| One node and its jobs frozen for 30 s, while its peers need its log and lock | 1 | 14 of 21 |
+| One node cut off for 12 s, twice, with the same need | 2 | 44 of 44 |
+
+Those jobs all made a call during the cut or right after the thaw. So the reclaim saves only a job that computes meanwhile, as `samtools sort` did in a run on each store.
+Letting a call that has had no effect wait for the next incarnation would save the others, but the promise says that pending calls return errors.
+
 ## What still fails
 
 - Each pending call, as the promise says, and each call in the first 250 ms after the node learns of its fence, because the kernel may have queued it earlier. A failed `write` marks its output.
 - Buffered appends to a shared log, whose key becomes a mark at the fence.
 - A buffer whose publication has committed while its reply was lost.
-- All writable pages of a node that loses any advisory lock, because no request shows who has stored to them.
+- All writable pages of a node that loses any advisory lock, because no request shows who has stored to them. That kills the users of a SQLite database in WAL mode.
+- All buffers of a node that loses a `flock` whose description is already closed, because nothing shows who has shared it.
 - With the file fence, a buffer whose blocks another node's write has needed.

@@ -22,6 +22,23 @@ Every member takes the one-hour lease that etcd already needed, and its peers en
 A call needs a member if it waits for its lock, queue position, acknowledgement or buffered appends, or for space or quota. A time lease expires by itself. A silent
 compaction owner is replaced without a fence. The end of the process, which the file fence sees, also ends the lease.
 
+With a node's daemon paused for 30 s under SQLite in WAL mode, `samtools sort` and a redirection, on each store, no job failed and no file was marked.
+
+## The takeover
+
+The slowest conflicting call of `fault_matrix.py` on 4 nodes with the file fence. It was 7.3 s before.
+
+| Fault | Seconds |
+|---|---|
+| The node is killed | 3.1; 3.3; 3.1 |
+| It is cut off | 5.0; 4.6 |
+| It is frozen | 5.1 |
+
+A silence is confirmed after 3.3 s, and ending the lease then was built first: a takeover took 2.7 to 3.7 s in the simulated store. But a cut of 3 s was then enough for a fence, which still
+[fails each job that makes a call](reclaim-after-a-fence.md#results). So a lease ends that early only if the process is known to have ended, or is replaced on its host. `takeoverAge` is the choice.
+
+The stall that has been reported 10 s after a leader's death at peak did not show in one run, but the busy machine reached only 137 files/s. It is unexplained.
+
 ## What went wrong
 
 - Each join read the age of every lease, which took 172 requests for each of 200 concurrent joins. It now reads only those on which it depends.
@@ -30,4 +47,4 @@ compaction owner is replaced without a fence. The end of the process, which the 
 ## Cost
 
 On the bundled store each member now makes one read and two requests for a lease's age every 400 ms, as it did on etcd. No request of a file operation changes.
-While a node is silent, no freed space is reused, unless a write needs it.
+A `chown` or the rename of a directory waits for all members, and so fences a silent one. While a node is silent, no freed space is reused, unless a write needs it.

@@ -24,8 +24,9 @@ type Writes struct {
 	// Processes have opened it for writing or written to it. 0 stands for an unknown one.
 	Processes []uint32
 	// Owners has the lock owners of the processes that have written.
-	Owners   []uint64
-	HasPages bool
+	Owners []uint64
+	// HasBuffer and HasPages mean that the file may have unpublished data.
+	HasBuffer, HasPages bool
 }
 
 // Lock identifies the holders of an advisory lock.
@@ -81,7 +82,8 @@ func Run[F File](ctx context.Context, files []F, node Node[F]) {
 	}
 	runConcurrently(files, func(_ int, f F) {
 		writes := f.GetWrites()
-		if len(lost) > 0 && (isHolderUnknown || writes.HasPages || slices.ContainsFunc(writes.Processes, node.MayHaveLostLock) || f.HasRunningClose()) {
+		isUnattributed := writes.HasPages || (writes.HasBuffer && isHolderUnknown)
+		if len(lost) > 0 && (isUnattributed || slices.ContainsFunc(writes.Processes, node.MayHaveLostLock) || f.HasRunningClose()) {
 			f.AbandonWrites()
 		} else {
 			f.ReclaimWrites(ctx)

@@ -22,3 +22,6 @@ The likely owner is another node's compaction that had lost its race. At a failu
 ## Cost
 
 If another node has reserved the blocks for long, such a write waits through five more rounds, about half a minute by estimate, for its `ENOSPC`.
+
+The end of shared append mode repeated that wait up to four times, while the nodes with the reservations were queued behind it. In one simulated run no call returned for
+three minutes. It now starts no repetition after 25 s, and the longest gap of that run is 69 s.

@@ -43,3 +43,6 @@ A synchronous write, and the `fsync` of an append to a shared log, promise only 
 The inode now has a hash of the last appending node's name, and the second change of that node makes the file a shared log. The first does not, because
 `header > out` or a first attempt on one node, and `PROGRAM >> out` on another, are an output. A job that appends its parts from three nodes in turn looks like a log:
 its `rename` still fails after a crash, but its readers do not.
+
+A crash during the first or second node's turn still fails the readers (E48): until then the history is that of an output. Lowering the mark once other nodes append
+was rejected, because retries of a crashed job on other nodes look the same.

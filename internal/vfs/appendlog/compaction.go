@@ -35,6 +35,9 @@ const (
 	compactionSpaceShare = 4
 	// maxCompactionFailures bounds the consecutive ENOSPC results of compactions for which the volume has free blocks.
 	maxCompactionFailures = 4
+	// compactionRetryTimeout also ends them. The allocator has by then repeated its own wait, and the caller's ticket can be what
+	// keeps other nodes from publishing the data for which they have reserved the blocks.
+	compactionRetryTimeout = 25 * time.Second
 )
 
 // StartCompaction compacts a file's appends in the background, and ends shared append mode once they stop.
@@ -104,7 +107,7 @@ func (l *Log) CloseGate(n *metacache.Inode) error {
 
 // EndSharedAppend returns once all appends to a file are compacted, and its remembered record is recent.
 func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
-	for failureCount := 0; ; {
+	for failureCount, deadline := 0, l.incarnation.Now()+compactionRetryTimeout; ; {
 		v, err := l.config.Table.ReadView(ctx, n, 0, 0)
 		if err != nil || !v.Record.SharedAppend {
 			return err
@@ -118,7 +121,7 @@ func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
 		if errors.Is(err, syscall.ENOSPC) {
 			if latest, readErr := l.config.Table.ReadView(ctx, n, 0, 0); readErr == nil && latest.Record.Revision != v.Record.Revision {
 				continue // Another node's compaction has used the free blocks.
-			} else if failureCount++; failureCount < maxCompactionFailures && l.hasSpaceForCompaction(ctx, v) {
+			} else if failureCount++; failureCount < maxCompactionFailures && l.incarnation.Now() < deadline && l.hasSpaceForCompaction(ctx, v) {
 				// Another compaction has allocated them, or its node owns their area. An immediate attempt would share the failed wait.
 				if err := wait.Sleep(ctx, alloc.OwnerWaitLifetime+compactionInterval); err != nil {
 					return err
@@ -126,7 +129,7 @@ func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
 				continue
 			}
 		} else {
-			failureCount = 0
+			failureCount, deadline = 0, l.incarnation.Now()+compactionRetryTimeout
 		}
 		if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err

@@ -72,3 +72,10 @@ source in the page cache, on one virtual machine with 32 cores that other work k
 
 The last column is a linear extrapolation, not a measurement. It leaves out the time to read a source that is not cached.
 `finish` is serial, so it takes longer for a tree with more directories or hard links.
+
+## Rare cases of checks and backups
+
+- `scrub`, `fsck` and `recover` list up to 100,000 violations; deal with those, and repeat the check.
+- In `fsck` of a volume in use, records that change meanwhile, and `undecided_blocks`, are left to the next check.
+- After a repair, a snapshot whose record was lost is named `recovered-ID`.
+- `store backup` refuses an empty, retired or unrecovered store, and follows only symbolic links of the caller or root.

@@ -1,0 +1,43 @@
+Status: built. The independent check's finds 11 and 13 in [the promise check](../promise-check-0.6.md) concern it. This entry was written afterwards, from the code and its tests; no alternative was built or timed.
+
+# A reload hands the FUSE connection to a new process
+
+## Problem
+
+An upgrade or a changed setting needed a restart of the node. That invalidates every descriptor, kills the holders of advisory locks, and marks the unfinished outputs, so all jobs of the machine had to end first.
+
+## Design
+
+The kernel's state belongs to the FUSE connection, and not to the process that serves it. The old process starts the installed program with duplicates of the connection's descriptors, and the two exchange five messages (`internal/handover`).
+
+| Stage | What precedes it | Calls | Timeout |
+|---|---|---|---|
+| Prepared | The new process reads its settings, and opens the store and a local disk. The volume must be the same | Continue | 30 s |
+| Offered | The old one releases its cache locks, drops the mapped pages, publishes its buffers, defers requests, and retires. It exports the handles, node ids and listings | Continue, then wait | 30 s |
+| Joined | The new one joins as another incarnation, and imports that state | Wait | 15 s |
+| Committed | The old one dismisses its watchdog | Wait | |
+| Serving | The new one adopts the advisory locks and the entries of unfinished outputs. Then the old one leaves and exits | Resume | See `adoptionTimeout` |
+
+| Decision | Reason |
+|---|---|
+| The retired incarnation stays a member until the adoption | Its advisory locks and entries never lack a live owner, so no waiter gets a lock and no output is marked |
+| No cache or buffer is transferred | They are valid only under the old incarnation's locks |
+| An attempt to become idle ends after 1.2 s, and is repeated after 0.5 s | A deferred request keeps the kernel's locks, for which a running request can be waiting |
+| After a failure between Offered and Committed, the old process becomes its own successor | Retirement is final, and this path uses the same import |
+| With NBD, the old process disconnects before the offer | Both processes have one name at the server, so the new one cannot connect earlier |
+| The command only reads two `trusted.` attributes of the root | The kernel checks for `CAP_SYS_ADMIN`, and the mount can be read-only |
+
+A reload is refused for PID 1, a superseded mount, an unhealthy node, and while the holder of a lost lock still runs. After Committed there is no way back: the successor's death is a crash of the node.
+
+## Tests
+
+| Test | Shows |
+|---|---|
+| `TestReloadKeepsWhatProgramsHaveOpen` | Outputs, logs, an unlinked file, a mapping, a running program, an SQLite transaction, local and remote lock waiters, a half-read listing and a container's mounts survive two reloads |
+| `TestFailedReloadLeavesTheOldProcessServing` | So they do with a missing program, one that exits, and a successor that is killed before or after its join |
+| `TestJobsRunThroughRepeatedReloads` | Seven jobs on each of two nodes, among them samtools and SQLite, get exact results through eight reloads |
+| `TestCrashAfterAReloadMarksAndKillsAsBefore`, `TestSyncSavesOpenFilesAfterAReload` | The successor's watchdog and `sync` cover inherited descriptors |
+| `TestSlowSuccessorGetsTheChangesOfOtherNodes` | A remote append and rename during a stall of 4 s reach the kernel |
+| `TestReloadOfAnNBDNodeFencesNobody`, `TestNBDNodeConnectsAgainAfterAFailedReload` | Both outcomes with NBD |
+
+In these tests both processes run the same program. None covers a node's death during its own reload, SCSI or NVMe reservations, or a reload through systemd.

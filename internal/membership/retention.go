@@ -134,7 +134,15 @@ func (i *Incarnation) ReleaseUnwritableAreas(ctx context.Context, pairs []kv.Pai
 
 // releaseEnded is the coordinator's pass over the pairs of meta.ClassRetention.
 func (i *Incarnation) releaseEnded(ctx context.Context, pairs []kv.Pair) error {
-	_, err := releaseSelected(ctx, i.Client, decodeRetentions(pairs), i.hasEnded)
+	retentions, hasPins := decodeRetentions(pairs), map[uint64]bool{}
+	for _, retention := range retentions {
+		hasPins[retention.Incarnation] = hasPins[retention.Incarnation] || retention.Kind == meta.RetainedPins
+	}
+	_, err := releaseSelected(ctx, i.Client, retentions, func(retention meta.Retention) bool {
+		// A process that has released its pins takes back no more buffers, although it runs.
+		isUnused := retention.Kind == meta.RetainedAreas && !hasPins[retention.Incarnation]
+		return i.hasEnded(retention) || (isUnused && !fence.InspectLiveness(i.Fence, retention.FenceIdentity).MayWrite)
+	})
 	return err
 }
 

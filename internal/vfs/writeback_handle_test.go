@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -21,6 +22,7 @@ func TestWritebackThroughAFailedHandleSavesTheStoresOfAnother(t *testing.T) {
 		require.NoError(t, failed.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 		require.NoError(t, failed.Lock(ctx, meta.AdvisoryLock{Owner: 1, End: 1, IsFlock: true}, false))
 		revokeAllLeases(t, v)
+		deleteAdvisoryKeys(t, v)
 		time.Sleep(10 * time.Second)
 		require.Error(t, failed.Sync(ctx))
 
@@ -53,4 +55,12 @@ func TestWritebackThatAFenceRejectsMarksAClosedFile(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, renameLog(t, fs), vfs.ErrIncompleteFile)
 	})
+}
+
+// deleteAdvisoryKeys does what conflicting grants on another node do, so that no lock is taken back.
+func deleteAdvisoryKeys(t *testing.T, v *memvolume.Volume) {
+	var operation kv.Operation
+	operation.DeleteSpan(meta.ClassAdvisory.GetSpan())
+	_, err := v.Client.Apply(t.Context(), &operation)
+	require.NoError(t, err)
 }

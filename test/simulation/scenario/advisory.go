@@ -85,6 +85,18 @@ func (s *simulation) addLock(granted *heldLock) {
 	s.heldLocks = append(s.heldLocks, granted)
 }
 
+// isLockLost reports whether held has ended with its incarnation, and the next one cannot have taken it back.
+func (s *simulation) isLockLost(held *heldLock) bool {
+	if !s.isRevoked(held.incarnation) {
+		return false
+	} else if len(s.store.List(keyPrefix+meta.ClassAdvisory.Key(held.inode))) == 0 {
+		return true
+	}
+	s.monitor.mutex.Lock()
+	defer s.monitor.mutex.Unlock()
+	return held.hasPassedOn
+}
+
 func (m *monitor) forgetLock(f *openFile) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

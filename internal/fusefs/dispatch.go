@@ -92,6 +92,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpLookup:
 		return o.lookUpWithCurrentOwner(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpGetAttributes:
+		defer o.moveLog.noteNoDentry(header.Pid)
 		return o.GetAttr(cancel, getArguments[fuse.GetAttrIn](e), makeResult[fuse.AttrOut](e))
 	case transport.OpSetAttributes:
 		return o.SetAttr(cancel, getArguments[fuse.SetAttrIn](e), makeResult[fuse.AttrOut](e))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -43,6 +44,10 @@ type dentryMove struct {
 	node, inode uint64
 	// offered is the entry, with the parent's node id, whose lookup was last answered with node.
 	offered atomic.Pointer[nodeid.Entry]
+	// finishLogged is the result of moveLog.startMove for the first offer.
+	finishLogged atomic.Pointer[func()]
+	// isAbandoned can be nil. Once it is closed, node is not offered.
+	isAbandoned <-chan struct{}
 }
 
 // runningChanges has the monotonic start time of each request in runChange. Its mutex is a leaf.
@@ -209,6 +214,11 @@ func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, newPat
 		thread := uint32(unix.Gettid())
 		o.dentryMoves.Set(thread, move)
 		defer o.dentryMoves.Remove(thread, move)
+		defer func() {
+			if finish := move.finishLogged.Load(); finish != nil {
+				(*finish)()
+			}
+		}()
 		_, err := statPath(newPath, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
 		if entry := move.offered.Load(); err == nil && entry != nil {
 			o.server.directories.NoteMove(move.node, *entry)
@@ -245,11 +255,19 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 	move.offered.Store(nil)
 	entry := nodeid.Entry{Parent: header.NodeId, Name: name}
 	attributes, err := o.fs.GetAttributes(ctx, move.inode)
-	if err != nil || (!o.hasOldParent(move.node, &attributes) && !o.hasOldName(move.node, &attributes)) || attributes.Parent != o.getInode(header.NodeId) ||
-		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.TryAddLookup(move.node, entry) {
+	if err != nil || (!o.hasOldParent(move.node, &attributes) && !o.hasOldName(move.node, &attributes)) || wait.IsClosed(move.isAbandoned) {
 		return false
 	}
-	o.noteVacatedName(move.node, move.inode)
+	oldParent, isNewParent := o.server.directories.GetEntry(move.node).Parent, attributes.Parent == o.getInode(header.NodeId)
+	if isTarget := (isNewParent && name == attributes.Name) || ((isNewParent || oldParent == header.NodeId) && name == getSubstituteName(move.node)); !isTarget {
+		return false
+	} else if occupant, _ := o.findStaleOccupant(ctx, entry, move.inode); occupant != 0 && !hook.IsSet(hook.SkipRenameBroadcast) {
+		return false
+	} else if !o.server.directories.TryAddLookup(move.node, entry) {
+		return false
+	} else if move.finishLogged.Load() == nil {
+		move.finishLogged.Store(new(o.moveLog.startMove(oldParent, move.inode)))
+	}
 	move.offered.Store(&entry)
 	out.NodeId, out.Attr = move.node, o.convertAttributes(&attributes)
 	return true

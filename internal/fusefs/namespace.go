@@ -17,6 +17,7 @@ import (
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	startTime, dentry := wait.GetMonotonicTime(), nodeid.Entry{Parent: header.NodeId, Name: name}
+	o.dentryRepairs.noteLookup(header.Pid)
 	if err := o.retries.WaitForLocks(interruption(cancel), header.Pid); err != nil {
 		return toStatus(err)
 	} else if o.tryOfferMovedNode(interruption(cancel), header, name, out) {
@@ -35,7 +36,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	if isAnswered, err := o.tryKeepRenamedDentry(interruption(cancel), header.Pid, dentry, startTime, attributes.Inode, out); isAnswered {
 		return toStatus(err)
 	}
-	if (err == nil || errors.Is(err, syscall.ENOENT)) && o.tryRestartBeforeMove(interruption(cancel), header, dentry, &attributes) {
+	if (err == nil || errors.Is(err, syscall.ENOENT)) && o.tryRestartLookup(interruption(cancel), header, dentry, &attributes) {
 		return fuse.EINTR
 	}
 	if err == nil && o.isMovedSourceOfRename(interruption(cancel), header.Pid, entry, &attributes) {
@@ -58,7 +59,11 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	} else if err == nil {
 		o.keepRenamedNode(interruption(cancel), header.Pid, dentry, attributes.Inode, startTime)
 	}
-	return o.fillEntry(header, name, attributes, err, out)
+	status := o.fillEntry(header, name, attributes, err, out)
+	if status.Ok() && o.tryRestartLateLookup(interruption(cancel), header, out) {
+		return fuse.EINTR
+	}
+	return status
 }
 
 func (o *operations) describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {

@@ -44,7 +44,10 @@ type operations struct {
 	ownerBroadcastCount atomic.Uint64
 	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.
 	followingRename wait.Mutex
-	lookupRestarts  lookupRestarts
+	moveLog         moveLog
+	dentryRepairs   dentryRepairs
+	// unreachableNodes has the node ids of the directories whose dentries have recently failed to move.
+	unreachableNodes sparse.Map[uint64, *uint64]
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
-	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -17,14 +16,11 @@ import (
 // broadcast that overlaps a lookup finds no inode in the kernel yet. So a lookup registers its result, and then reads the owner again if
 // a broadcast has arrived. A broadcast counts itself, and then waits for the registered lookups.
 
-// lookUpWithCurrentOwner is Lookup under that rule, and that of tryRestartBehindMove.
+// lookUpWithCurrentOwner is Lookup under that rule.
 func (o *operations) lookUpWithCurrentOwner(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	broadcastCount := o.ownerBroadcastCount.Load()
 	status := o.Lookup(cancel, header, name, out)
-	if (status.Ok() || status == fuse.ENOENT) && o.tryRestartBehindMove(interruption(cancel), header, nodeid.Entry{Parent: header.NodeId, Name: name}, out.Ino) {
-		o.server.directories.DropLookup(out.NodeId)
-		return fuse.EINTR
-	} else if status.Ok() && out.IsDir() {
+	if status.Ok() && out.IsDir() {
 		o.server.lookups.noteDirectory(header.Pid, out.Ino)
 	}
 	if status.Ok() && o.ownerBroadcastCount.Load() != broadcastCount && !dcache.IsOwnThread(header.Pid) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -52,101 +53,133 @@ func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHea
 	}
 }
 
+// maxFailedMoveCount is the number of lookups of one path after which their error is taken as permanent. A single one can be that of
+// a directory that was renamed and renamed back.
+const maxFailedMoveCount = 8
+
 // FollowRename implements subscription.Kernel.
 func (s *Server) FollowRename(ctx context.Context, directory uint64) error {
-	_, err := s.followRename(ctx, directory)
+	for _, node := range append(s.directories.ListAliases(directory), directory) {
+		s.operations.unreachableNodes.Remove(node, s.operations.unreachableNodes.Get(node))
+	}
+	if err := s.operations.moveAllDentries(ctx, directory); err != nil {
+		return err
+	}
+	return s.operations.dentryRepairs.waitForDirectory(ctx, directory)
+}
+
+// moveAllDentries gives each dentry of directory its present name, or notes that it is unreachable. It fails only with ctx.
+func (o *operations) moveAllDentries(ctx context.Context, directory uint64) error {
+	for _, node := range append(o.server.directories.ListAliases(directory), directory) {
+		if !o.server.directories.HasNode(node) {
+			continue
+		} else if err := waitForChannel(ctx, o.server.ready); err != nil {
+			return err
+		}
+		for drainTime, failureCount := time.Duration(0), 0; ; {
+			err := o.tryFollowRename(ctx, node, directory, drainTime)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			} else if err == nil {
+				break
+			} else if isBusyLookup(err) {
+				drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime)
+			} else if failureCount++; failureCount == maxFailedMoveCount {
+				o.noteUnreachable(node)
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// listPathComponents returns the ancestors of a directory below the root, the farthest first, and then the directory.
+func (o *operations) listPathComponents(ctx context.Context, directory vfs.Attributes) ([]vfs.Attributes, error) {
+	components := []vfs.Attributes{directory}
+	for directory.Parent != fuse.FUSE_ROOT_ID {
+		var err error
+		if directory, err = o.fs.GetNeededAttributes(ctx, directory.Parent, func() bool { return false }); err != nil {
+			return nil, err
+		} else if directory.Links == 0 || len(components) > unix.PathMax/2 {
+			return nil, unix.ENOENT
+		}
+		components = append(components, directory)
+	}
+	slices.Reverse(components)
+	return components, nil
+}
+
+// runWithUncoveredRoot gives task a path of the root, if possible without the mounts that can cover a part of it.
+func (o *operations) runWithUncoveredRoot(task func(root string) error) error {
+	if clone, err := o.server.device.OpenMountReference(true); err == nil {
+		defer unix.Close(clone)
+		return task(o.server.proc.GetDescriptorPath(uint32(os.Getpid()), clone))
+	} else if readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
+		return errUnreachable
+	}
+	return task(o.server.mountPoint)
+}
+
+// tryFollowRename returns nil if node needs no move any more. It first moves the other dentries that the lookups of the new path would
+// invalidate or duplicate, whose own broadcasts can come later.
+func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) error {
+	attributes, err := o.fs.GetNeededAttributes(ctx, directory, func() bool { return false })
+	if err != nil || !o.needsMove(node, &attributes) {
+		return nil //nolint:nilerr // The directory is removed or corrupt, or the next incarnation follows it.
+	}
+	components, err := o.listPathComponents(ctx, attributes)
+	if err != nil {
+		return err
+	}
+	parents := []uint64{o.server.directories.GetParent(node), attributes.Parent}
+	for _, ancestor := range components[:len(components)-1] {
+		if staleNode := o.findStaleNode(&ancestor); staleNode != 0 {
+			parents = append(parents, o.server.directories.GetParent(staleNode), ancestor.Parent)
+		}
+	}
+	o.server.drainCalls(drainTime, parents...)
+	if err := o.followingRename.Lock(ctx); err != nil {
+		return err
+	}
+	defer o.followingRename.Unlock()
+	return o.runWithUncoveredRoot(func(parentPath string) error {
+		for _, component := range components {
+			movedNode := node
+			if component.Inode != directory {
+				movedNode = o.findStaleNode(&component)
+			}
+			if err := o.vacateName(ctx, parentPath, &component); err != nil {
+				return err
+			} else if err := o.moveToName(ctx, parentPath, movedNode, &component); err != nil {
+				return err
+			}
+			parentPath = path.Join(parentPath, component.Name)
+		}
+		return nil
+	})
+}
+
+// moveToName does nothing if node is 0.
+func (o *operations) moveToName(ctx context.Context, parentPath string, node uint64, directory *vfs.Attributes) error {
+	if !o.needsMove(node, directory) {
+		return nil
+	}
+	err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, path.Join(parentPath, directory.Name))
+	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, directory) {
+		return o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, path.Join(parentPath, getSubstituteName(node)))
+	}
 	return err
 }
 
-// followRename reports false if a dentry stays under an old name.
-func (s *Server) followRename(ctx context.Context, directory uint64) (isMoved bool, _ error) {
-	isMoved = true
-	for _, node := range append(s.directories.ListAliases(directory), directory) {
-		if !s.directories.HasNode(node) {
-			continue
-		} else if err := waitForChannel(ctx, s.ready); err != nil {
-			return false, err
-		}
-		result := needsRetry
-		for drainTime := time.Duration(0); result == needsRetry; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
-			if result = s.operations.tryFollowRename(ctx, node, directory, drainTime); ctx.Err() != nil {
-				return false, ctx.Err()
-			}
-		}
-		isMoved = isMoved && result == followed
-	}
-	return isMoved, nil
-}
-
-type followResult int
-
-const (
-	followed followResult = iota
-	// needsRetry means that the kernel has found a lock taken, or that another rename has changed the path.
-	needsRetry
-	unreachable
-)
-
-// findNewPath returns the path from the root to which the dentry of node has to move. It returns "" if that needs no move, or
-// if directory is removed or corrupt.
-func (o *operations) findNewPath(ctx context.Context, node, directory uint64) (relativePath string, _ vfs.Attributes) {
-	attributes, err := o.fs.GetNeededAttributes(ctx, directory, func() bool { return false })
-	if err != nil || (!o.hasOldParent(node, &attributes) && !o.hasOldName(node, &attributes)) {
-		return "", attributes
-	}
-	parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
-	if err != nil {
-		return "", attributes
-	}
-	return path.Join(parentPath, attributes.Name), attributes
-}
-
-func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) followResult {
-	s := o.server
-	newPath, attributes := o.findNewPath(ctx, node, directory)
-	if newPath == "" {
-		return followed
-	}
-	// The clone has none of the mounts that can cover a part of the path.
-	root := s.mountPoint
-	if clone, err := s.device.OpenMountReference(true); err == nil {
-		defer unix.Close(clone)
-		root = s.proc.GetDescriptorPath(uint32(os.Getpid()), clone)
-	} else if readKernelCopy(root).device != s.device.Number {
-		return unreachable
-	}
-	s.drainCalls(drainTime, s.directories.GetParent(node), attributes.Parent)
-	if o.followingRename.Lock(ctx) != nil {
-		return needsRetry
-	}
-	defer o.followingRename.Unlock()
-	err := o.vacateName(ctx, root, &attributes)
-	if err == nil {
-		err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory}, path.Join(root, newPath))
-	}
-	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, &attributes) {
-		err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory}, path.Join(root, path.Dir(newPath), getSubstituteName(node)))
-	}
-	if err == nil {
-		return followed
-	} else if laterPath, _ := o.findNewPath(ctx, node, directory); isBusyLookup(err) || laterPath != newPath {
-		return needsRetry
-	}
-	return unreachable
-}
-
-// isBusyLookup reports whether a lookup has found a kernel lock taken, or the node without a quorum.
+// isBusyLookup reports whether a lookup has found a kernel lock taken, another dentry that has to move, or the node without a quorum.
 func isBusyLookup(err error) bool { return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.EINTR) }
 
-// vacateName moves another directory's dentry away from the name of directory, as after an exchange. The lookup of that name would
-// detach the mounts below it. Its own broadcast then replaces the substitute name.
-func (o *operations) vacateName(ctx context.Context, root string, directory *vfs.Attributes) error {
+// vacateName moves another directory's dentry from the name of directory to a substitute name beside it, as after an exchange. The lookup
+// of that name would detach the mounts below it. Its own broadcast then replaces the substitute name.
+func (o *operations) vacateName(ctx context.Context, parentPath string, directory *vfs.Attributes) error {
 	for _, parent := range append(o.server.directories.ListAliases(directory.Parent), directory.Parent) {
-		node, inode := o.server.directories.FindNode(nodeid.Entry{Parent: parent, Name: directory.Name})
-		if node == 0 || inode == directory.Inode {
-			continue
-		} else if newPath, _ := o.findNewPath(ctx, node, inode); newPath != "" {
-			if err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(root, path.Dir(newPath), getSubstituteName(node))); isBusyLookup(err) {
+		if node, inode := o.findStaleOccupant(ctx, nodeid.Entry{Parent: parent, Name: directory.Name}, directory.Inode); node != 0 {
+			if err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node))); !errors.Is(err, unix.ENOENT) && err != nil {
 				return err
 			}
 		}

@@ -2,16 +2,14 @@ package fusefs
 
 import (
 	"context"
-	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
-	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -20,76 +18,98 @@ import (
 // dentry, even if that has moved meanwhile, and the one for the new name would give it a second inode without the watches. EINTR does
 // neither. So such a lookup gets that, and its call is restarted once the dentry has moved.
 
-// lookupRestarts is the state of that rule.
-type lookupRestarts struct {
-	// vacated is keyed by the entry, with the parent's node id, that a dentry has recently left.
-	vacated sparse.Map[nodeid.Entry, *vacatedName]
-	// unmovable has the directory whose dentry could not follow during the last restart of each thread.
-	unmovable sparse.Map[uint32, *uint64]
+// needsMove reports whether the dentry of node has to move to the name in directory, and is not known to be unable to.
+func (o *operations) needsMove(node uint64, directory *vfs.Attributes) bool {
+	return (o.hasOldParent(node, directory) || o.hasOldName(node, directory)) && o.unreachableNodes.Get(node) == nil
 }
 
-type vacatedName struct {
-	directory uint64
-	// restartedThreads has the threads whose later lookups have begun after the move.
-	restartedThreads sync.Map
-}
-
-// noteVacatedName precedes the reply with which the kernel moves the dentry of node.
-func (o *operations) noteVacatedName(node, directory uint64) {
-	entry, vacated := o.server.directories.GetEntry(node), &vacatedName{directory: directory}
-	o.lookupRestarts.vacated.Set(entry, vacated)
-	time.AfterFunc(retry.MaxDelay, func() { o.lookupRestarts.vacated.Remove(entry, vacated) })
-}
-
-// tryRestartBeforeMove reports whether a LOOKUP of dentry that has found file, or zeros, must fail with EINTR.
-func (o *operations) tryRestartBeforeMove(ctx context.Context, header *fuse.InHeader, dentry nodeid.Entry, file *vfs.Attributes) bool {
-	directories := &o.server.directories
-	if node, inode := directories.FindNode(dentry); node != 0 && inode == file.Inode {
-		return false
-	} else if node != 0 && o.server.localRenames.Get(dentry) == nil {
-		if newPath, _ := o.findNewPath(ctx, node, inode); newPath != "" {
-			return o.tryRestartAfterMove(ctx, header, inode)
+// findStaleNode returns a node id of file for which needsMove is true, or 0.
+func (o *operations) findStaleNode(file *vfs.Attributes) uint64 {
+	if file.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		return 0
+	}
+	for _, node := range append(o.server.directories.ListAliases(file.Inode), file.Inode) {
+		if o.needsMove(node, file) {
+			return node
 		}
 	}
-	return file.Mode&unix.S_IFMT == unix.S_IFDIR && o.hasStaleDentry(file) && o.tryRestartAfterMove(ctx, header, file.Inode)
+	return 0
 }
 
-func (o *operations) hasStaleDentry(directory *vfs.Attributes) bool {
-	for _, node := range append(o.server.directories.ListAliases(directory.Inode), directory.Inode) {
-		if o.hasOldParent(node, directory) || o.hasOldName(node, directory) {
-			return true
-		}
+// findStaleOccupant returns the directory that the kernel has under dentry, if that is not foundInode and has to move. Otherwise it returns zeros.
+func (o *operations) findStaleOccupant(ctx context.Context, dentry nodeid.Entry, foundInode uint64) (node, inode uint64) {
+	if node, inode = o.server.directories.FindNode(dentry); node == 0 || inode == foundInode {
+		return 0, 0
+	} else if attributes, err := o.fs.GetNeededAttributes(ctx, inode, func() bool { return false }); err != nil || !o.needsMove(node, &attributes) {
+		return 0, 0
+	}
+	return node, inode
+}
+
+// tryRestartLookup reports whether a LOOKUP of dentry that has found file, or zeros, must fail with EINTR.
+func (o *operations) tryRestartLookup(ctx context.Context, header *fuse.InHeader, dentry nodeid.Entry, file *vfs.Attributes) bool {
+	var directories []uint64
+	if _, occupant := o.findStaleOccupant(ctx, dentry, file.Inode); occupant != 0 {
+		directories = append(directories, occupant)
+	}
+	staleNode := o.findStaleNode(file)
+	if staleNode != 0 {
+		directories = append(directories, file.Inode)
+	}
+	// A move is logged before it changes the results above.
+	moved, overlaps := o.moveLog.findOverlap(header.Pid, dentry.Parent)
+	if (!overlaps && len(directories) == 0) || hook.IsSet(hook.SkipRenameBroadcast) {
+		return false
+	} else if o.tryRestartAfterMoves(ctx, header, directories) {
+		return true
+	} else if dcache.IsOwnThread(header.Pid) {
+		return false
+	}
+	o.repairAfterLookup(ctx, header.Pid, append(directories, moved...))
+	if staleNode != 0 {
+		o.tryMoveDuringLookup(ctx, header.Pid, dentry, staleNode, file)
 	}
 	return false
 }
 
-// tryRestartBehindMove is tryRestartBeforeMove for a finished LOOKUP, during or after which the dentry has moved. foundInode can be 0.
-func (o *operations) tryRestartBehindMove(ctx context.Context, header *fuse.InHeader, dentry nodeid.Entry, foundInode uint64) bool {
-	vacated := o.lookupRestarts.vacated.Get(dentry)
-	if vacated == nil {
+// tryRestartLateLookup is tryRestartLookup for a LOOKUP that has chosen the node id in out, which a move can have made a second one.
+func (o *operations) tryRestartLateLookup(ctx context.Context, header *fuse.InHeader, out *fuse.EntryOut) bool {
+	moved, overlaps := o.moveLog.findOverlap(header.Pid, header.NodeId)
+	if !overlaps || hook.IsSet(hook.SkipRenameBroadcast) {
 		return false
-	} else if _, isRestarted := vacated.restartedThreads.LoadOrStore(header.Pid, nil); isRestarted {
+	} else if !o.tryRestartAfterMoves(ctx, header, nil) {
+		if !dcache.IsOwnThread(header.Pid) {
+			o.repairAfterLookup(ctx, header.Pid, moved)
+		}
 		return false
 	}
-	return (foundInode == vacated.directory || o.server.proc.IsRevalidating(ctx, header.Pid)) && o.tryRestartAfterMove(ctx, header, vacated.directory)
+	o.server.directories.DropLookup(out.NodeId)
+	return true
 }
 
-func (o *operations) tryRestartAfterMove(ctx context.Context, header *fuse.InHeader, directory uint64) bool {
-	thread, unmovable := header.Pid, &o.lookupRestarts.unmovable
-	if dcache.IsOwnThread(thread) || hook.IsSet(hook.SkipRenameBroadcast) {
-		return false
-	} else if failed := unmovable.Get(thread); failed != nil && *failed == directory {
-		return false
+// tryRestartAfterMoves reports whether the caller of a LOOKUP repeats its call after EINTR.
+func (o *operations) tryRestartAfterMoves(ctx context.Context, header *fuse.InHeader, directories []uint64) bool {
+	if dcache.IsOwnThread(header.Pid) {
+		return o.dentryMoves.Get(header.Pid) != nil || o.server.IsWalker(header.Pid)
 	}
 	outcome, control := make(chan error, 1), o.newCallControl(ctx, header)
+	control.inode = 0 // No later request may take this restart for its own.
 	control.onStop = func() {
+		// After a failure, the restarted lookup waits for the store or comes here again.
 		ctx, cancel := context.WithTimeout(context.Background(), retry.MaxDelay)
 		defer cancel()
-		if isMoved, _ := o.server.followRename(ctx, directory); !isMoved {
-			unmovable.Set(thread, &directory)
-			time.AfterFunc(restartLifetime, func() { unmovable.Remove(thread, &directory) })
+		for _, directory := range directories {
+			_ = o.moveAllDentries(ctx, directory)
 		}
 		outcome <- nil
 	}
+	o.moveLog.noteNoDentry(header.Pid)
 	return control.TryRestartAfter(outcome)
+}
+
+// noteUnreachable lets lookups pass a dentry that cannot move, whose calls would otherwise restart forever.
+func (o *operations) noteUnreachable(node uint64) {
+	marker := new(node)
+	o.unreachableNodes.Set(node, marker)
+	time.AfterFunc(restartLifetime, func() { o.unreachableNodes.Remove(node, marker) })
 }

@@ -34,7 +34,11 @@ In an exchange, the first lookup would invalidate the other directory's dentry, 
 
 The first version left a lookup that overtakes the broadcast as a race. But beside a shell loop that polled the name, an independent check lost 5 to 23 of 30 mounts and up to 30 of 30 watches.
 `fuse_dentry_revalidate` passes `EINTR` on without `d_invalidate`. So a LOOKUP whose reply would invalidate a moved directory's dentry, or give it a second inode, gets that, and `ptrace` restarts its call after the move.
-So does a revalidation of a name that a dentry has just left, because the kernel would invalidate the dentry under its new name.
+So does each LOOKUP in the old parent whose thread has checked that parent's permissions before the move ended: it can be a revalidation, which would invalidate the dentry under its new name.
+The second version restarted only the first lookup of the old name by each thread, within a minute. But in 6.12 a queued request points to the dentry's own name, which `__d_move` overwrites (read in the source, not reproduced).
+
+The node's own lookups obey the same rule. The second version walked the whole new path at once, and so invalidated other moved directories on it: after `mv r t; mkdir r; mv t r/previous` and the swap of a parent
+with its child during a fence, it lost a mount or a path in 3 of 3 runs. Now each component is vacated and moved in turn, from the root down.
 
 ## Cost
 
@@ -74,7 +78,28 @@ The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also rea
 | Case | Effect | Proof |
 |---|---|---|
 | A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner gets `EPERM`, without an effect, or loses a setgid bit that the old group would not permit | The change must not wait for that node forever, and the table above |
-| A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | One of the old name detaches the mounts below. One of a name in another parent leaves watches with the old inode | `lookup_fast` calls `d_invalidate` unless the reply confirms the old name, which is wrong once anyone has seen the new one, or is `EINTR` or `ENOMEM`. Only a tracer can restart the call, and a thread has one. `__d_unalias` only tries locks that the caller can hold |
+| A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | W12 | The next section |
 | The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | A thread has one tracer. `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever |
 
 A node moves no dentry once its mount point no longer leads to its mount, which the manual requires.
+
+### Lookups that cannot be restarted
+
+A thread has one tracer, and an io_uring worker never returns to user mode, so `EINTR` would reach the program. Such a lookup gets the right reply. Only traced callers were tested.
+
+**The new name** is closed unless a lock prevents it. While the LOOKUP waits, the node moves the dentry to a substitute name in the new parent, and the reply then renames it there, which needs no lock.
+Before that, a traced `until [ -d parent/new ]` got a second inode in 3 of 3 runs, and now in none. The move needs the new parent's lock, and `__d_unalias` tries that of the old parent and the rename mutex.
+The caller itself can hold these (`mkdir`, `rename`), or hold the new parent's in shared mode ahead of a waiting writer, until the reply. The old node id would then give `ESTALE`, or complete a rename without a request. So it gets a second one.
+
+**The old name** ends in `d_invalidate`, which unhashes the dentry and detaches the mounts below. The node hashes it again after the thread's next request, and delays its acknowledgement for that.
+The kernel sends nothing between the two steps that would hold `getcwd` back, and a detached mount is gone.
+
+| Mechanism | Why it fails |
+|---|---|
+| Another reply | In `fuse_dentry_revalidate`, every other node id and every error but `EINTR` and `ENOMEM` returns 0, for which `lookup_fast`, `lookup_dcache`, `__lookup_slow` and `lookup_open` call `d_invalidate`. Those two errors reach the program |
+| Confirm the old name | Another node may have seen the new one before this call began, so it breaks P3. No request follows for `O_PATH`, `AT_STATX_DONT_SYNC` or the `EEXIST` of `mkdir`, so a later `ESTALE` cannot undo it |
+| Move the dentry before the reply | The caller has a reference to it, and invalidates it under any name |
+| Unhash it first, so that `d_invalidate` returns early | `fuse_reverse_inval_entry` itself calls `d_invalidate`. Otherwise only its removal or replacement unhashes a directory, and marks it dead |
+| Move it in every kernel before the commit | `getcwd` would report the path of a rename that can still fail |
+| Commit, but confirm the old name until every kernel has moved it | Two kernels cannot move at one instant. `getcwd` on the first reveals the rename without a request, and the second still has the dentry under the old name. A fenced node takes no part at all |
+| Signals, `ptrace`, `/proc` | `fuse_dev_do_write` rejects the restart codes, `ptrace_attach` refuses a second tracer, and no file in `/proc` writes registers |

@@ -67,3 +67,9 @@ The functions were read in Linux 6.12, and the tests ran on 7.3.
 | `/proc` | It shows a call only while that blocks, and these do not |
 
 Tests: `TestKernelOfADeadNodeServesNoOldState`, `TestKernelOfAPausedNodeServesNoOldPages`, `TestDropPassesLockedPages`, and those of `test/promises/lapsed_node_test.go`.
+
+## The end of a stop
+
+The first version resumed the users when the node's locks were valid again. After a fence the node drops its old pages in the background, so with the race detector a user then read old bytes
+in 8 of 12 runs of `TestKernelOfAPausedNodeServesNoneOfManyDirtyPages`. The first guess was a slow search for the users, but starting it 1 s earlier and inspecting 32 processes at once changed nothing.
+The users now resume only when the watchdog's own drop has ended: 0 of 12. Withholding the validity during the node's drop was rejected, because the watchdog would then miss a second lapse.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,11 +20,12 @@ import (
 // with the watchdog.
 
 const (
-	// freezeDelay lets the drop reach all files.
-	freezeDelay        = 1500 * time.Millisecond
+	// freezeDelay lets the drop reach all files. The search for their users has the rest of the 3 s by which a lease outlasts the validity.
+	freezeDelay        = 500 * time.Millisecond
 	freezePollInterval = 100 * time.Millisecond
 	// inspectionTimeout passes over a process whose mmap lock is blocked. Its result arrives later.
-	inspectionTimeout = 20 * time.Millisecond
+	inspectionTimeout     = 20 * time.Millisecond
+	inspectionConcurrency = 32
 )
 
 // freezer belongs to one thread, which is the tracer.
@@ -44,23 +46,23 @@ type inspection struct {
 	isUser  bool
 }
 
-// freezeUsers stops the processes that have a file of backlog open or mapped, until dropped is closed or the node's locks are valid.
+// freezeUsers stops the processes that have a file of backlog open or mapped, unless the node's locks are valid before that. They resume when dropped is closed.
 func (c *child) freezeUsers(backlog *backlog, dropped <-chan struct{}) {
 	waitWhileNeeded := func(delay time.Duration) (isNeeded bool) {
 		select {
 		case <-dropped:
 			return false
 		case <-time.After(delay):
-			return wait.GetBootTime() >= c.state.GetValidUntil()
+			return true
 		}
 	}
 	inodes := map[uint64]bool{}
 	for delay := freezeDelay; len(inodes) == 0; delay, inodes = freezePollInterval, backlog.listInodes() {
-		if !waitWhileNeeded(delay) {
+		if !waitWhileNeeded(delay) || wait.GetBootTime() < c.state.GetValidUntil() {
 			return
 		}
 	}
-	slog.Warn("stopping the users of files with many dirty pages until this node's locks are valid", "file_count", len(inodes))
+	slog.Warn("stopping the users of files with many dirty pages until those are dropped", "file_count", len(inodes))
 	runtime.LockOSThread() // The thread ends with the goroutine, which resumes all tracees.
 	f := freezer{c, uint32(os.Getppid()), map[uint32]bool{}, map[uint32]int{}, map[uint32]bool{}, make(chan inspection), make(chan struct{})}
 	c.state.NoteFreeze(true)
@@ -78,25 +80,31 @@ func (f *freezer) inspectProcesses(inodes map[uint64]bool) {
 	if err != nil {
 		slog.Error("cannot list the users of the mount", "error", err)
 	}
-	for _, process := range processes {
-		if process == f.node || int(process) == os.Getpid() || f.isInspecting[process] {
-			continue
-		}
-		f.isInspecting[process] = true
-		go func() {
-			select {
-			case f.inspections <- inspection{process, f.isUser(process, inodes)}:
-			case <-f.ended:
+	// A job is more likely to be among the latest processes than a service is.
+	slices.Reverse(processes)
+	for batch := range slices.Chunk(processes, inspectionConcurrency) {
+		isAwaited := map[uint32]bool{}
+		for _, process := range batch {
+			if process == f.node || int(process) == os.Getpid() || f.isInspecting[process] {
+				continue
 			}
-		}()
-		for timeout := time.After(inspectionTimeout); timeout != nil && f.isInspecting[process]; {
+			f.isInspecting[process], isAwaited[process] = true, true
+			go func() {
+				select {
+				case f.inspections <- inspection{process, f.isUser(process, inodes)}:
+				case <-f.ended:
+				}
+			}()
+		}
+		for timeout := time.After(inspectionTimeout); len(isAwaited) > 0; {
 			select {
 			case result := <-f.inspections:
+				delete(isAwaited, result.process)
 				if delete(f.isInspecting, result.process); result.isUser {
 					f.freezeProcess(result.process)
 				}
 			case <-timeout:
-				timeout = nil
+				clear(isAwaited)
 			}
 		}
 	}

@@ -41,10 +41,14 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 		handledValidUntil = validUntil
 		go c.dropACLs()
 		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil && !c.state.IsStandby() }
+		// A node that has joined again drops its old pages in the background, so stopped users wait for the end of this drop.
+		needsDrop := func() bool {
+			return (wait.GetBootTime() >= c.state.GetValidUntil() || c.state.IsFreezing()) && !c.state.IsStandby()
+		}
 		backlog, dropped := new(backlog), make(chan struct{})
 		go func() {
 			defer close(dropped)
-			dropPages(c.connection.InvalidatePages, c.listInodes(), isNeeded, backlog)
+			dropPages(c.connection.InvalidatePages, c.listInodes(), needsDrop, backlog)
 		}()
 		go func() {
 			freezing.Lock()

@@ -27,7 +27,7 @@ Two more cases needed a rule:
   Subscribing every write-only descriptor would add a key to each `close` of the main job.
 - If a refresh overlaps an append, the kernel keeps the larger of two sizes that each lack some bytes, and later positions are wrong too. Such an append repeats the refresh before its reply.
 
-## Cost
+## Cost of notifying every appender
 
 All mounts shared four cores of a busy machine, and `bench append --duration 2s` saturated them. The 16 mounts ran alternately three times, and the 48 once. No run had an error or a wrong answer.
 
@@ -47,7 +47,31 @@ A dead appender also delays the others' `fsync` and `close` until its fence, as 
 |---|---|
 | No repeated refresh after an overlap, which is incorrect; 16 mounts | 347, against 294 |
 | Serve a log's notifications together, once in as many milliseconds as it has subscribers; 48 mounts | 191, against 151 and 184. The keys cost more than the refreshes |
-| One acknowledgement for all senders, as a revision in the subscriber's key | Not built. It would make the work of a round linear |
+| One acknowledgement for all senders, as a revision in the subscriber's key, which it renews every 10 ms (9ce9402, removed in 9d30166) | 584 on 48 mounts, and 636 on 16. With 1, 4 and 20 ms: 130, 265 and 510 on 48 |
+
+I had expected that linear acknowledgement to restore the rate. It cannot: the kernel runs one `fsync` of a file at a time, and each still waits for a refresh and a commit of the slowest node.
+
+## Only the last of overlapping saves notifies
+
+No position is exact while another node has an unsaved append, so a notification at that time gains nothing. A node that only appends says so in its subscription key. Once it knows two others like it, each of its appends
+also writes a key, usually in the commit that registers the appender, and the publication deletes that. A save that sees two such keys of other nodes skips the append-only subscribers. Each of those nodes makes the same test
+after its own commit, so the last one notifies everybody and refreshes its own kernel. Readers, and all changes but appends, are never skipped.
+
+A node with such a key can die. So append-only subscribers also refresh a shared log in each maintenance pass, and the keys of silent members do not count. A background publication of appends no longer notifies while the file is open.
+The key is not the appender key, because a second write of that would count as a renewal.
+
+48 mounts on four cores, three alternating runs with `--warmup 2s --duration 3s`. The baseline is the same commit, cedd4a1, without subscriptions of appenders.
+
+| Load | Baseline | Now |
+|---|---|---|
+| `--sync fsync`, records/s | 5,743; 4,928; 4,463 | 3,838; 3,807; 2,959 |
+| Its p99, ms | 135; 155; 186 | 211; 233; 301 |
+| `--sync none`, records/s | 104,014; 80,458; 80,070 | 78,052; 90,987; 77,173 |
+| 30 times `echo x >> log` on each mount, s | 1.2; 1.7; 1.7 | 8.0; 7.4; 7.8 |
+| `--sync close`, records/s, one run of 4 s | 423 | 135 |
+
+A log that is reopened for each record gains least. Its appends are a small part of the time, so about one save in seven still notified 47 nodes. A random pause and a second read before such a round gave 2,914 against 2,449 records/s with `fsync`,
+and 167 against 135 with `close`, in one run each, and was not kept.
 
 ## Why concurrent appends stay in W16
 
@@ -66,5 +90,13 @@ adds only the reply's count. So two nodes whose kernels have size S can both be 
 | A signal | It cannot repeat or change a call that has written |
 | `ptrace` | It can restart the loser, if each append also takes the exclusive lock. It fails for a traced caller and for io_uring, which leaves them an error in each race |
 
-An append that another node has buffered, but not saved, has no offset yet, so no position can count it. Promise 2 starts at its `fsync` or `close`. A truncation that overlaps an append is like a second append:
+A truncation that overlaps an append is like a second append:
 `fuse_write_update_attr` raises the size to the old offset's end after the reply, and the next call can read that before any refresh.
+
+## Why unsaved appends in turn stay in W16
+
+Three nodes that append strictly in turn without `fsync` get wrong positions too. FUSE does not force that, but the brief does. The next appender's kernel must have the size before its `write` starts, and no request announces that call.
+Nodes communicate only through the store, and a writer cannot know whether another is next. So for exact positions, each `write` to a file that another node has open for appending must commit before it returns, and wait for that node's acknowledgement.
+
+That is at least one commit for each alternation between nodes. The 48 mounts above take about 80,000 unsynced appends a second, which is four times the 20,000 transactions of the brief's store, before any acknowledgement.
+With a save for each append, they reached 151 a second if each notified, and at most 3,838 otherwise. That is the flush storm on a hot log that the brief forbids. Promise 2 starts at `fsync` or `close`, and an unlock saves too.

@@ -1,4 +1,4 @@
-Status: built. The independent check's finds 11 and 13 in [the promise check](../promise-check-0.6.md) concern it. This entry was written afterwards, from the code and its tests; no alternative was built or timed.
+Status: built. The independent check's finds 11 and 13 in [the promise check](../promise-check-0.6.md) concern it. A takeover after a crash was prototyped, and is not in the product.
 
 # A reload hands the FUSE connection to a new process
 
@@ -29,15 +29,34 @@ The kernel's state belongs to the FUSE connection, and not to the process that s
 
 A reload is refused for PID 1, a superseded mount, an unhealthy node, and while the holder of a lost lock still runs. After Committed there is no way back: the successor's death is a crash of the node.
 
+## Options
+
+Only the chosen ones were built; the others were rejected by reasoning.
+
+| Option | Outcome |
+|---|---|
+| `exec` in place | It keeps the process id, but a program that fails to start leaves nothing to serve |
+| Keep the incarnation | Every in-memory structure of a session, the allocator included, would become a format between releases |
+| Treat the predecessor as revoked | Other rules take that to mean that it writes nothing more and that its space is free, which is false while it can resume |
+| Two incarnations that overlap | Chosen. The successor uses the ordinary join |
+| Transfer the inode locks with the kernel's pages | The pages are dropped instead, which costs a reread |
+
 ## Tests
 
 | Test | Shows |
 |---|---|
 | `TestReloadKeepsWhatProgramsHaveOpen` | Outputs, logs, an unlinked file, a mapping, a running program, an SQLite transaction, local and remote lock waiters, a half-read listing and a container's mounts survive two reloads |
 | `TestFailedReloadLeavesTheOldProcessServing` | So they do with a missing program, one that exits, and a successor that is killed before or after its join |
-| `TestJobsRunThroughRepeatedReloads` | Seven jobs on each of two nodes, among them samtools and SQLite, get exact results through eight reloads |
+| `TestJobsRunThroughRepeatedReloads` | Seven jobs on each of two nodes, among them samtools and SQLite, get exact results through eight reloads. In one run, the longest `stat` took 96 ms |
 | `TestCrashAfterAReloadMarksAndKillsAsBefore`, `TestSyncSavesOpenFilesAfterAReload` | The successor's watchdog and `sync` cover inherited descriptors |
 | `TestSlowSuccessorGetsTheChangesOfOtherNodes` | A remote append and rename during a stall of 4 s reach the kernel |
 | `TestReloadOfAnNBDNodeFencesNobody`, `TestNBDNodeConnectsAgainAfterAFailedReload` | Both outcomes with NBD |
 
 In these tests both processes run the same program. None covers a node's death during its own reload, SCSI or NVMe reservations, or a reload through systemd.
+
+## After a crash
+
+The [watchdog](marks-before-errors.md) already has the connection. In a prototype, it treated a crash like a pause: it killed the lock holders, dropped the pages, held the requests, and
+passed them to the next node once the kernel's cached names had expired. Only unfinished writers, dirty mappings, locked files and half-read listings failed, and readers
+ran through three crashes. The fault matrix found no partial file with it, but in 3 of 5 runs that killed all nodes, a shared log became unreadable, probably because a failed append had the mark of an output.
+A clean stop could do the same, which is fixed. The prototype was not tested again after that, so it is left out.

@@ -316,6 +316,29 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/metacache$
             - github.com/leasefs/leasefs/internal/vfs/subscription$
             - github.com/leasefs/leasefs/internal/wait$
+        vfs-revocation:
+          files: ["**/internal/vfs/revocation/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/markrequest$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/appendlog$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - golang.org/x/sync/errgroup$
+        vfs-xattr:
+          files: ["**/internal/vfs/xattr/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - golang.org/x/sys/unix$
         vfs-execution:
           files: ["**/internal/vfs/execution/*.go", "!$test"]
           list-mode: strict

@@ -19,6 +19,7 @@
 //	kernelcopy                 the kernel's size, permissions and pages of a file
 //	inodelock                  waits for locks, recalls and releases
 //	filedata, admission        buffered writes, their publication, and their quotas
+//	revocation                 the marks, pins and areas that an ended incarnation leaves
 //	splitwrite                 write calls that arrive in several pieces
 //	lockrange, writeowner,     advisory locks, and the writes and programs that they protect
 //	execution
@@ -34,5 +35,5 @@
 //  6. The metacache.Inode.Mutex, several in order of number. It is held across commits and disk I/O, but never while waiting for another node.
 //  7. The data of shared appends (appendbuffer).
 //  8. openState.mutex.
-//  9. The inner mutexes of all packages, whose comments order them, and retainedPins.mutex.
+//  9. The inner mutexes of all packages, whose comments order them.
 package vfs

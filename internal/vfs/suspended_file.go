@@ -149,7 +149,7 @@ func (f *suspendedFile) AbandonWrites() {
 		s.kernel.DropLostPages(s.fs.lifetime, &n.kernel)
 	}
 	if f.next != nil && f.next.Lifetime.Err() != nil { // The outcome of its commit may be unknown.
-		s.fs.retainedPins.addLoss(lostWriter{n.GetNumber(), f.next.ID})
+		s.fs.retained.AddLoss(n.GetNumber(), f.next.ID)
 	}
 	n.failUnfinishedHandles(s, f.claim.GetRecord())
 	n.data.EndSuspension()

@@ -89,7 +89,7 @@ func (fs *FileSystem) CheckSuspended() error {
 	s := fs.session.Load()
 	if err := fs.CheckHealth(); err != nil {
 		return err
-	} else if len(fs.retainedPins.listBefore(s)) > 0 {
+	} else if fs.retained.HasEarlier(s.describeForRevocation()) {
 		return errors.New("the node has not yet pinned its open files after a fence")
 	}
 	for _, n := range fs.table.listAll() {

@@ -1,9 +1,6 @@
 package vfs
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -56,21 +53,8 @@ func (n *inode) IsBusy() bool {
 	return n.lock.HasPageLock() || n.appends.HasAppenderKey() || n.kernel.MayHaveStalePages() || !n.completeness.IsIdle()
 }
 
-// HotInode is an inode and the requests for it since it entered the node's memory.
-type HotInode struct {
-	Inode        uint64 `json:"inode"`
-	Name         string `json:"name"`
-	RequestCount uint64 `json:"request_count"`
-}
+// HotInode is metacache.HotInode.
+type HotInode = metacache.HotInode
 
 // ListHotInodes returns up to limit inodes with the most requests.
-func (fs *FileSystem) ListHotInodes(limit int) []HotInode {
-	var hot []HotInode
-	for _, n := range fs.table.listAll() {
-		if record := n.GetRecord(); record != nil {
-			hot = append(hot, HotInode{n.GetNumber(), record.Name, n.CountRequests()})
-		}
-	}
-	slices.SortFunc(hot, func(x, y HotInode) int { return cmp.Compare(y.RequestCount, x.RequestCount) })
-	return hot[:min(len(hot), limit)]
-}
+func (fs *FileSystem) ListHotInodes(limit int) []HotInode { return fs.table.ListHotInodes(limit) }

@@ -164,7 +164,7 @@ func (n *inode) failUnfinishedHandles(s *session, record *meta.Inode) {
 	isListed := s.appender.IsRegistered(&n.appends) ||
 		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
 	if isListed {
-		s.fs.retainedPins.addLoss(lostWriter{n.GetNumber(), s.ID})
+		s.fs.retained.AddLoss(n.GetNumber(), s.ID)
 	}
 	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
 	n.open.mutex.Lock()

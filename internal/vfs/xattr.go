@@ -2,20 +2,14 @@ package vfs
 
 import (
 	"context"
-	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
+	"github.com/leasefs/leasefs/internal/vfs/xattr"
 )
-
-// maxXattrBytes bounds the names and values of one inode, which are stored in its record.
-const maxXattrBytes = 128 << 10
 
 // ListXattrs returns the extended attributes of an inode. The caller must not change them.
 func (fs *FileSystem) ListXattrs(ctx context.Context, number uint64) ([]meta.Xattr, error) {
@@ -43,47 +37,17 @@ type XattrChange struct {
 
 // SetXattr sets an extended attribute. Setting an access ACL also sets the permission bits.
 func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrChange) error {
-	prefix, _, _ := strings.Cut(change.Name, ".")
-	isACL := change.Name == acl.AccessXattr || change.Name == acl.DefaultXattr
-	if !isACL && prefix != "user" && prefix != "trusted" && prefix != "security" {
+	if !xattr.IsSupported(change.Name) {
 		return syscall.EOPNOTSUPP
 	}
 	return fs.changeXattr(ctx, number, change.Name, change.OwnerCheck, func(record *meta.Inode) error {
-		if _, exists := record.GetXattr(change.Name); exists && change.Flags&unix.XATTR_CREATE != 0 {
-			return syscall.EEXIST
-		} else if !exists && change.Flags&unix.XATTR_REPLACE != 0 {
-			return syscall.ENODATA
-		}
-		if record.SetXattr(change.Name, change.Value); change.Name == acl.AccessXattr {
-			if acl.CopyToMode(record); change.ClearsSetgid {
-				record.Mode &^= syscall.S_ISGID
-			}
-		}
-		byteCount := 0
-		for _, xattr := range record.Xattrs {
-			byteCount += len(xattr.Name) + len(xattr.Value)
-		}
-		if byteCount > maxXattrBytes {
-			return syscall.ENOSPC
-		}
-		return nil
+		return xattr.Set(record, change.Xattr, change.Flags, change.ClearsSetgid)
 	})
 }
 
 // RemoveXattr removes an extended attribute.
 func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck) error {
-	return fs.changeXattr(ctx, number, name, ownerCheck, func(record *meta.Inode) error {
-		if _, exists := record.GetXattr(name); !exists && name == meta.LostWritesXattr {
-			if completeness.Accept(record) {
-				return nil
-			}
-			return syscall.ENODATA
-		} else if !exists && name != acl.AccessXattr && name != acl.DefaultXattr {
-			return syscall.ENODATA
-		}
-		record.RemoveXattr(name)
-		return nil
-	})
+	return fs.changeXattr(ctx, number, name, ownerCheck, func(record *meta.Inode) error { return xattr.Remove(record, name) })
 }
 
 func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck, change func(*meta.Inode) error) error {

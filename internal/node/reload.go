@@ -28,10 +28,9 @@ const (
 	prepareTimeout       = 30 * time.Second
 	suspendTimeout       = 30 * time.Second
 	successorJoinTimeout = 15 * time.Second
-	// adoptionTimeout ends a deadlock, in which the successor waits for a node that waits for the retired incarnation.
-	adoptionTimeout = 10 * time.Second
-	// refreshTimeout does the same for the update of the kernel's sizes and paths, which then continues in the background as after a fence.
-	refreshTimeout = time.Second
+	// adoptionTimeout bounds how long the retired incarnation stays a member for a successor that is stopped or stuck. Its leave
+	// completes other nodes' calls, which the kernel may lack, so the mount then ends as in a crash.
+	adoptionTimeout = 2 * time.Minute
 	// orphanedLockDelay lets the watchdog of a dead successor kill the holders of advisory locks before the leave releases them.
 	orphanedLockDelay = 4 * time.Second
 )
@@ -102,7 +101,8 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 	if err = successor.Send(adoptionContext, handover.Message{Stage: handover.Committed, HasRaisedSizes: current.server.HasRaisedSizes()}); err == nil {
 		_, err = successor.Receive(adoptionContext, handover.Serving)
 	}
-	if err != nil && adoptionContext.Err() == nil {
+	if err != nil {
+		successor.kill()
 		time.Sleep(orphanedLockDelay)
 	}
 	if err = errors.Join(err, leaveAfterHandover(leave), finish()); err != nil {
@@ -168,9 +168,9 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 		}
 		if err == nil {
 			finish := retired.server.Dismiss()
-			forcedLeave := time.AfterFunc(adoptionTimeout, func() { _ = leaveAfterHandover(leave) }) // The next call reports a failure.
-			next.activate(ctx, retired.server.HasRaisedSizes())
-			forcedLeave.Stop()
+			if err := next.activate(ctx, retired.server.HasRaisedSizes()); err != nil {
+				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
+			}
 			e.reloader.reportFailure(errors.Join(cause, leaveAfterHandover(leave), finish()))
 			return next, nil
 		}
@@ -212,10 +212,12 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	if err != nil {
 		return nil, errors.Join(err, next.server.Dismiss()(), leaveVolume(next.fs))
 	}
-	next.activate(context.WithoutCancel(ctx), committed.HasRaisedSizes)
+	if err := next.activate(ctx, committed.HasRaisedSizes); err != nil {
+		return nil, err // The exit has the effect of a crash.
+	}
 	go func() {
 		defer predecessor.Close()
-		if predecessor.Send(ctx, handover.Message{Stage: handover.Serving}) == nil {
+		if predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Serving}) == nil {
 			_, _ = predecessor.Receive(ctx, handover.Serving) // It ends with the old process's leave.
 		}
 		e.reloader.setStatus(fmt.Sprintf("%sprocess %d, version %s", ReloadSucceeded, os.Getpid(), e.config.Version))
@@ -237,16 +239,24 @@ func (e *environment) importMount(ctx context.Context, offer *handover.Offer, de
 	return m, nil
 }
 
-// activate starts to serve an imported mount, and returns once its predecessor may leave.
-func (m *mount) activate(ctx context.Context, hasRaisedSizes bool) {
+// activate starts to serve an imported mount, and returns nil once its predecessor may leave. The end of ctx does not interrupt it.
+func (m *mount) activate(ctx context.Context, hasRaisedSizes bool) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), adoptionTimeout)
+	defer cancel()
 	refreshKernel, err := m.server.Activate(ctx, hasRaisedSizes)
 	if err != nil {
 		slog.Error("cannot take over the locks and open files; they are lost as in a fence", "error", err)
 	}
 	m.startServing()
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	if err := refreshKernel(ctx); err != nil {
-		slog.Warn("the update of the kernel continues in the background", "error", err)
+	result := make(chan error, 1)
+	go func() { result <- refreshKernel(ctx) }()
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		err = ctx.Err()
 	}
+	if err != nil {
+		return fmt.Errorf("update the kernel after the reload: %w", err)
+	}
+	return nil
 }

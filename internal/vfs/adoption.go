@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // adoptionConcurrency bounds the stall of a handover, in which the commits for different files share batches.
@@ -98,7 +99,8 @@ type importedHandle struct {
 }
 
 // AdoptHandles takes the advisory locks, pins and entries of the imported handles from the predecessor, which must still be a member.
-// If that fails, the session ends as at a fence. The result waits until the kernel has the changes that other nodes have made meanwhile.
+// If that fails, the session ends as at a fence. The result returns nil once the kernel has the changes that other nodes have made meanwhile.
+// The leave of the predecessor ends their waits for it, and so must not come earlier. The result outlasts sessions, but not fs.
 func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(context.Context) error, err error) {
 	s, inodes := fs.session.Load(), map[*inode]bool{}
 	for _, imported := range fs.imported {
@@ -135,18 +137,33 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 	if err != nil {
 		s.End()
 	}
+	refreshInSession := func(ctx context.Context, s *session) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// The refresh can wait for a call on this node, and that for a node that waits for the predecessor.
+		go s.locks.FollowPredecessorNotifications(ctx, s.serveRecall)
+		return errors.Join(s.subscriptions.ApplyPendingBroadcasts(ctx), runOnEach(func(n *inode) error {
+			if !n.subscription.HasReader() {
+				return nil
+			}
+			return s.subscriptions.SubscribeAndRefresh(ctx, &n.subscription)
+		}))
+	}
 	return func(ctx context.Context) error {
 		defer func() {
 			for n := range inodes {
 				fs.table.release(n)
 			}
 		}()
-		return errors.Join(s.subscriptions.ServePredecessorBroadcasts(ctx), runOnEach(func(n *inode) error {
-			if !n.subscription.HasReader() {
-				return nil
+		for {
+			s, err := fs.getSession(ctx)
+			if err == nil {
+				err = refreshInSession(ctx, s)
 			}
-			return s.subscriptions.SubscribeAndRefresh(ctx, &n.subscription)
-		}))
+			if err == nil || ctx.Err() != nil || wait.Sleep(fs.lifetime, failurePeriod) != nil {
+				return err
+			}
+		}
 	}, err
 }
 

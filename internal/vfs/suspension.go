@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -113,6 +114,10 @@ func (fs *FileSystem) Retire(ctx context.Context) (leave func(context.Context) e
 			s.metadata.InvalidateDirectory(&n.Inode)
 		}
 	}
+	go func() {
+		for attempt := 0; lock.ReleaseRetired(membership, s.Incarnation) != nil && wait.Backoff(membership, attempt) == nil; attempt++ {
+		}
+	}()
 	return func(ctx context.Context) error {
 		defer endMembership()
 		for attempt := 0; ; attempt++ {

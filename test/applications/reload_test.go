@@ -283,3 +283,30 @@ func TestSlowSuccessorGetsTheChangesOfOtherNodes(t *testing.T) {
 	require.Equal(t, n.mount+"/renamed", shell.Execute("readlink /proc/self/cwd"))
 	require.NotContains(t, n.cluster.GetNode(0).ReadLog(), "fenced a member")
 }
+
+// The leave of the old process ends the wait of each rename for this node.
+func TestRenameWaitsForTheKernelOfASlowSuccessor(t *testing.T) {
+	t.Parallel()
+	n := startReloadedNode(t)
+	testfs.RunScript(t, n.mount, "mkdir directory")
+	shell := testfs.StartShell(t, n.mount)
+	require.Empty(t, shell.Execute(`cd "$1/directory"`))
+	waitForJoin, waitForUpdate := n.pauseSuccessor(hook.BeforeSuccessorJoin), n.pauseSuccessor(hook.BeforeBroadcastUpdate)
+	var steps errgroup.Group
+	steps.Go(func() error {
+		waitForJoin()
+		renamed := make(chan error, 1)
+		go func() { renamed <- os.Rename(n.other+"/directory", n.other+"/renamed") }()
+		time.Sleep(time.Second)
+		err := os.Remove(filepath.Join(n.hookDirectory, "all", string(hook.BeforeSuccessorJoin)))
+		waitForUpdate()
+		time.Sleep(3 * time.Second)
+		if len(renamed) > 0 {
+			err = errors.New("the rename has returned before the update of the kernel")
+		}
+		return errors.Join(err, os.RemoveAll(n.hookDirectory+"/all"), <-renamed)
+	})
+	n.reload()
+	require.NoError(t, steps.Wait())
+	require.Equal(t, n.mount+"/renamed", shell.Execute("readlink /proc/self/cwd"))
+}

@@ -137,6 +137,7 @@ func (m *Manager) ServeBroadcast(pair kv.Pair) {
 }
 
 func (m *Manager) updateKernelCopy(inode uint64, kind meta.BroadcastKind) error {
+	hook.Pause(hook.BeforeBroadcastUpdate)
 	ctx, kernel := m.incarnation.Lifetime, m.files.GetKernel()
 	if kind == meta.RenameBroadcast {
 		if hook.IsSet(hook.SkipRenameBroadcast) {

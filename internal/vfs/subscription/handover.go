@@ -2,34 +2,32 @@ package subscription
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
-// ServePredecessorBroadcasts does the work that the retired incarnation of this node has been sent. Its leave then stands for the
-// acknowledgements. The work continues after the end of ctx.
-func (m *Manager) ServePredecessorBroadcasts(ctx context.Context) error {
-	result := make(chan error, 1)
-	go func() {
-		var group errgroup.Group
-		for pair, err := range m.incarnation.Client.Scan(m.incarnation.Lifetime, meta.ClassRecall.GetSpan(m.incarnation.Predecessor)) {
-			if err != nil {
-				group.Go(func() error { return err })
-				break
-			} else if broadcast, isBroadcast := meta.ParseBroadcast(pair.Key); isBroadcast && broadcast.Sender != broadcast.Recipient {
-				group.Go(func() error { return m.updateKernelCopy(broadcast.Inode, broadcast.Kind) })
-			}
+// ApplyPendingBroadcasts follows the import of a retired incarnation's mount. It returns once the kernel has each change whose broadcast
+// is incomplete. A round that has listed the members before this one joined can still send its keys, so the scan uses each sender's own
+// key, which lasts from the change until the last acknowledgement. The round of any later change includes this incarnation.
+func (m *Manager) ApplyPendingBroadcasts(ctx context.Context) error {
+	var group errgroup.Group
+	for pair, err := range m.incarnation.Client.Scan(ctx, meta.ClassRecall.GetSpan()) {
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		} else if broadcast, isBroadcast := meta.ParseBroadcast(pair.Key); isBroadcast && broadcast.Sender == broadcast.Recipient && broadcast.Sender != m.incarnation.ID {
+			group.Go(func() error {
+				if err := m.updateKernelCopy(broadcast.Inode, broadcast.Kind); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+					return err
+				}
+				return nil
+			})
 		}
-		result <- group.Wait()
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return group.Wait()
 }
 
 // SubscribeAndRefresh is SubscribeForOpen for a file that was opened earlier. It defers nothing, and returns once the kernel is current.

@@ -59,6 +59,9 @@ const maxFailedMoveCount = 8
 
 // FollowRename implements subscription.Kernel.
 func (s *Server) FollowRename(ctx context.Context, directory uint64) error {
+	if err := waitForChannel(ctx, s.ready); err != nil { // The node is a member before it has a connection.
+		return err
+	}
 	for _, node := range append(s.directories.ListAliases(directory), directory) {
 		s.operations.unreachableNodes.Remove(node, s.operations.unreachableNodes.Get(node))
 	}

@@ -54,7 +54,7 @@ func TestQueuePositionOfARetiredIncarnationBlocksNoJoin(t *testing.T) {
 			_, err := v.Client.Apply(t.Context(), &operation)
 			require.NoError(t, err)
 		})
-		require.NoError(t, markrequest.Store(t.Context(), v.Client, v.Volume.UUID, markrequest.Request{Inode: inode, Writer: 99, Kind: meta.Output}))
+		require.NoError(t, markrequest.Store(t.Context(), v.Client, v.UUID, markrequest.Request{Inode: inode, Writer: 99, Kind: meta.Output}))
 		ctx, cancel := context.WithTimeout(t.Context(), handoverStepTimeout)
 		defer cancel()
 		startSuccessor(ctx, t, v, retired, cachelessKernel{})

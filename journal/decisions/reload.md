@@ -16,7 +16,7 @@ The kernel's state belongs to the FUSE connection, and not to the process that s
 | Offered | The old one releases its cache locks, drops the mapped pages, publishes its buffers, defers requests, and retires. It exports the handles, node ids and listings | Continue, then wait | 30 s |
 | Joined | The new one joins as another incarnation, and imports that state | Wait | 15 s |
 | Committed | The old one dismisses its watchdog | Wait | |
-| Serving | The new one adopts the advisory locks and the entries of unfinished outputs. Then the old one leaves and exits | Resume | See `adoptionTimeout` |
+| Serving | The new one adopts the advisory locks and the entries of unfinished outputs, and updates the kernel's sizes and paths. Then the old one leaves and exits | Resume | 2 min, then the new one is killed |
 
 | Decision | Reason |
 |---|---|
@@ -41,6 +41,19 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | Two incarnations that overlap | Chosen. The successor uses the ordinary join |
 | Transfer the inode locks with the kernel's pages | The pages are dropped instead, which costs a reread |
 
+## Two faults of the first version
+
+**Every join hung.** A node was reloaded while another was killed, in 1 of 4 runs. The first guess was a lock or subscription of the retired incarnation. The likely cause is its queue position: it was the coordinator, and so waited to mark a file of the dead node. An ended incarnation commits no dequeue, and this one stays a member. Each join marks the same file, and queued behind it. A test that writes such a key gives the same errors as the logs; the original run was not traced. The retired incarnation now deletes its lock keys, and a successor's join leaves the marks to the coordinator.
+
+**A timeout counted as success.** The leave completes every call that waits for the retired incarnation. It came after at most 1 s of the kernel's update, because that update can wait for a local call, and that for a node that waits for the retired incarnation. Under load, `getcwd` was then two acknowledged renames old.
+
+| Option | Result |
+|---|---|
+| End the new incarnation at the timeout, as a fence does | Not built. A slow reload would kill lock holders, and paths stay old until after the rejoin |
+| The successor answers the notifications, broadcasts and probes of the retired incarnation | Chosen. That wait then ends as for any member, so the update needs no short timeout |
+
+The update also missed a broadcast that had listed the members before the join, and sent its keys after the scan. It now scans the senders' own keys. The limit of 2 minutes remains for a stopped successor or an unknown cycle, and ends the mount as a crash does; no test reaches it.
+
 ## Tests
 
 | Test | Shows |
@@ -50,6 +63,7 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | `TestJobsRunThroughRepeatedReloads` | Seven jobs on each of two nodes, among them samtools and SQLite, get exact results through eight reloads. In one run, the longest `stat` took 96 ms |
 | `TestCrashAfterAReloadMarksAndKillsAsBefore`, `TestSyncSavesOpenFilesAfterAReload` | The successor's watchdog and `sync` cover inherited descriptors |
 | `TestSlowSuccessorGetsTheChangesOfOtherNodes` | A remote append and rename during a stall of 4 s reach the kernel |
+| `TestRenameWaitsForTheKernelOfASlowSuccessor`, `TestSuccessorAnswersForItsPredecessorDuringTheRefresh`, `TestQueuePositionOfARetiredIncarnationBlocksNoJoin` | The two faults above. Each fails without its fix |
 | `TestReloadOfAnNBDNodeFencesNobody`, `TestNBDNodeConnectsAgainAfterAFailedReload` | Both outcomes with NBD |
 
 In these tests both processes run the same program. None covers a node's death during its own reload, SCSI or NVMe reservations, or a reload through systemd.

@@ -104,9 +104,13 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 }
 
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	hasDroppedSetgid, err := o.server.hasDroppedSetgid(interruption(cancel), in)
+	if err != nil {
+		return toStatus(err)
+	}
 	change := vfs.AttributeChange{
 		Caller:           getCaller(&in.InHeader),
-		OwnerCheck:       o.server.selectAttributeOwnerCheck(in),
+		OwnerCheck:       o.server.selectAttributeOwnerCheck(in, hasDroppedSetgid),
 		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
 		UID:              selectIf(in.Valid&fuse.FATTR_UID, in.Uid),
 		GID:              selectIf(in.Valid&fuse.FATTR_GID, in.Gid),
@@ -217,17 +221,20 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	clearsSetgid := in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0
+	effect := keepsSetgid
+	if in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0 {
+		effect = dropsSetgid
+	}
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
 			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
-			ClearsSetgid: clearsSetgid, OwnerCheck: o.server.selectXattrOwnerCheck(&in.InHeader, name, !clearsSetgid),
+			ClearsSetgid: effect == dropsSetgid, OwnerCheck: o.server.selectXattrOwnerCheck(&in.InHeader, name, effect),
 		})
 	})
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return o.changeInode(cancel, header, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
-		return o.fs.RemoveXattr(ctx, inode, name, o.server.selectXattrOwnerCheck(header, name, false))
+		return o.fs.RemoveXattr(ctx, inode, name, o.server.selectXattrOwnerCheck(header, name, ignoresSetgid))
 	})
 }

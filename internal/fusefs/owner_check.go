@@ -43,8 +43,27 @@ func (s *Server) overridesStickyBit(caller fuse.Caller, ownerUID, ownerGID uint3
 	return s.isPrivileged(caller, unix.CAP_FOWNER, ownerUID) && (caller.Uid == 0 || s.proc.MapsGroup(caller.Pid, ownerGID))
 }
 
+// mayKeepSetgid repeats in_group_or_capable. If it reports true for a setgid bit that the kernel has dropped, the kernel had an old
+// group. Unlike isPrivileged, it makes no exception for root, whose bit the kernel rightly drops without CAP_FSETID.
+func (s *Server) mayKeepSetgid(caller fuse.Caller, file *vfs.Attributes) bool {
+	return slices.Contains(s.listGroups(caller), file.GID) ||
+		(s.proc.HasCapability(caller.Pid, unix.CAP_FSETID) && s.proc.MapsUser(caller.Pid, file.UID) && s.proc.MapsGroup(caller.Pid, file.GID))
+}
+
+// hasDroppedSetgid reports whether setattr_prepare has removed S_ISGID from the mode of a chmod. Only the call's argument shows that.
+func (s *Server) hasDroppedSetgid(ctx context.Context, in *fuse.SetAttrIn) (bool, error) {
+	if in.Valid&fuse.FATTR_MODE == 0 || in.Mode&unix.S_ISGID != 0 {
+		return false, nil
+	}
+	call, isKnown := s.proc.ReadCall(ctx, in.Pid)
+	if !isKnown {
+		return false, ctx.Err()
+	}
+	return call.GetRequestedMode()&unix.S_ISGID != 0, nil
+}
+
 // selectAttributeOwnerCheck repeats may_setattr and setattr_prepare.
-func (s *Server) selectAttributeOwnerCheck(in *fuse.SetAttrIn) vfs.OwnerCheck {
+func (s *Server) selectAttributeOwnerCheck(in *fuse.SetAttrIn, hasDroppedSetgid bool) vfs.OwnerCheck {
 	const bothTimesNow = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
 	caller, valid, gid, mode := in.Caller, in.Valid, in.Gid, in.Mode
 	return func(file *vfs.Attributes) bool {
@@ -53,7 +72,7 @@ func (s *Server) selectAttributeOwnerCheck(in *fuse.SetAttrIn) vfs.OwnerCheck {
 			return s.isOwnerOrPrivileged(caller, unix.CAP_CHOWN, file) &&
 				(valid&fuse.FATTR_GID == 0 || gid == file.GID || s.isMemberOrPrivileged(caller, gid, unix.CAP_CHOWN, file))
 		case valid&fuse.FATTR_MODE != 0:
-			return s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file) &&
+			return s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file) && (!hasDroppedSetgid || !s.mayKeepSetgid(caller, file)) &&
 				(mode&unix.S_ISGID == 0 || s.isMemberOrPrivileged(caller, file.GID, unix.CAP_FSETID, file))
 		case valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) != 0:
 			return s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file) || (valid&bothTimesNow == bothTimesNow && s.hasAccess(caller, file, unix.W_OK))
@@ -62,12 +81,24 @@ func (s *Server) selectAttributeOwnerCheck(in *fuse.SetAttrIn) vfs.OwnerCheck {
 	}
 }
 
-// selectXattrOwnerCheck repeats set_posix_acl, fuse_set_acl and xattr_permission. keepsSetgid is for a new value of the attribute.
-func (s *Server) selectXattrOwnerCheck(header *fuse.InHeader, name string, keepsSetgid bool) vfs.OwnerCheck {
+// setgidEffect is the kernel's decision about the setgid bit at a change of an access ACL.
+type setgidEffect int
+
+const (
+	// ignoresSetgid is for the removal of the ACL.
+	ignoresSetgid setgidEffect = iota
+	keepsSetgid
+	dropsSetgid
+)
+
+// selectXattrOwnerCheck repeats set_posix_acl, fuse_set_acl and xattr_permission.
+func (s *Server) selectXattrOwnerCheck(header *fuse.InHeader, name string, effect setgidEffect) vfs.OwnerCheck {
 	caller := header.Caller
 	return func(file *vfs.Attributes) bool {
-		if name == accessACLXattr && keepsSetgid && file.Mode&unix.S_ISGID != 0 && !s.isMemberOrPrivileged(caller, file.GID, unix.CAP_FSETID, file) {
-			return false
+		if name == accessACLXattr && file.Mode&unix.S_ISGID != 0 {
+			if (effect == keepsSetgid && !s.isMemberOrPrivileged(caller, file.GID, unix.CAP_FSETID, file)) || (effect == dropsSetgid && s.mayKeepSetgid(caller, file)) {
+				return false
+			}
 		}
 		isSticky := file.Mode&unix.S_IFMT == unix.S_IFDIR && file.Mode&unix.S_ISVTX != 0
 		needsOwner := strings.HasPrefix(name, "system.posix_acl_") || (isSticky && strings.HasPrefix(name, "user."))

@@ -28,6 +28,10 @@ The first version found those in `/proc`, and missed a descriptor in the queue o
 It drops their ACLs before it serves again, and then updates the owners in the background, first those of the files in `/proc`.
 The node also repeats each of the kernel's owner checks on the current record, so a former owner never succeeds.
 
+That missed the opposite error. `setattr_prepare` drops the setgid bit of a caller outside the kernel's old group, and the request looks like a `chmod` without it. After a pause with a `chgrp` of 900 files, an independent check lost the bit on 603.
+The node now reads the mode argument of each `chmod`, and refuses the call if the bit was dropped although the current group permits it. For an ACL, the request's `FUSE_SETXATTR_ACL_KILL_SGID` shows the same.
+A refusal until the inode's update would miss a call whose check precedes that update and whose request follows it. Restoring the bit would override a security module that has denied `CAP_FSETID`; such a caller now gets `EPERM` too.
+
 To move a dentry, the recipient looks the new name up and answers with the old node id. That needs the kernel's lock of the new parent, which a rename on that node can hold
 while it waits for this one. So after 50 ms the renaming node replies, and stops its caller with `ptrace` until the acknowledgements have arrived.
 In an exchange, the first lookup would invalidate the other directory's dentry, so that one first gets a substitute name.
@@ -77,7 +81,7 @@ The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also rea
 
 | Case | Effect | Proof |
 |---|---|---|
-| A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner gets `EPERM`, without an effect, or loses a setgid bit that the old group would not permit | The change must not wait for that node forever, and the table above |
+| A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner, or a member of the new group who sets or keeps the setgid bit, gets `EPERM`, without an effect (E49) | The change must not wait for that node forever, and the table above |
 | A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | W12 | The next section |
 | The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | A thread has one tracer. `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever |
 

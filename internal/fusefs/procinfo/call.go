@@ -1,6 +1,10 @@
 package procinfo
 
-import "golang.org/x/sys/unix"
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
 
 // Call is the system call in which a thread is blocked. It has what FUSE leaves out of a request.
 type Call struct {
@@ -92,6 +96,18 @@ func (c Call) IsLink() bool { return c.getPathEffect() == linksEntry }
 // SetsAttributesByPath reports whether the call is a chmod, chown, utimes or truncate of a path. The kernel
 // repeats a call after ESTALE only if it has a path to walk again.
 func (c Call) SetsAttributesByPath() bool { return c.getPathEffect() == setsAttributes }
+
+// GetRequestedMode returns the mode argument of a call of the chmod family, and 0 for any other call.
+func (c Call) GetRequestedMode() uint32 {
+	const amd64Chmod, compatChmod, compatFchmod = 90, 15 | compatBit, 94 | compatBit
+	switch {
+	case c.Number == unix.SYS_FCHMODAT || c.Number == unix.SYS_FCHMODAT2:
+		return uint32(c.Arguments[2])
+	case c.Number == unix.SYS_FCHMOD || c.Number == compatChmod || c.Number == compatFchmod || (c.Number == amd64Chmod && runtime.GOARCH == "amd64"):
+		return uint32(c.Arguments[1])
+	}
+	return 0
+}
 
 // ChangesXattrByPath reports whether the call sets or removes an extended attribute of a path.
 func (c Call) ChangesXattrByPath() bool { return c.getPathEffect() == changesXattr }

@@ -32,14 +32,18 @@ const (
 	// pageScanTime replaces a measurement, which a preemption would distort.
 	pageScanTime = 13 * time.Nanosecond
 	// minSlowScanTime is about the cost of a writeback without dirty pages.
-	minSlowScanTime         = 200 * time.Microsecond
-	stalledWritebackTimeout = time.Second
+	minSlowScanTime = 200 * time.Microsecond
+	// stalledWritebackTimeout exceeds the time after which IsWaitingForStorage reports a stall.
+	stalledWritebackTimeout = 1500 * time.Millisecond
+	stallPollInterval       = 100 * time.Millisecond
+	lockHolderPollInterval  = 2 * time.Millisecond
+	lockedQueueTimeout      = 100 * time.Millisecond
 )
 
 // storeTimes has the files that may have a writable mapping.
 type storeTimes struct {
-	files            sparse.Map[uint64, *mappedFile]
-	scanner, flusher probeThread
+	files                        sparse.Map[uint64, *mappedFile]
+	scanner, flusher, copyWaiter probeThread
 	// isFlushing means that tryWriteBack has a task on flusher.
 	isFlushing atomic.Bool
 	// writebacks is keyed by request id.
@@ -53,6 +57,8 @@ type mappedFile struct {
 	// checkedAt is the monotonic start time of the last successful check. scanEnd and scanTime describe the last scan.
 	checkedAt, scanEnd, scanTime time.Duration
 	scanCount                    atomic.Uint64
+	// lockHolderCount counts the changes that wait for a check, and may hold the kernel's lock of the file.
+	lockHolderCount atomic.Int64
 }
 
 // trackStores precedes the first store to a mapping of inode, and requires the mutex of connectionHold.
@@ -117,8 +123,28 @@ func (s *Server) noteStoreTimes(ctx context.Context, r transport.Request) {
 	setsOwnTime := header.Opcode == transport.OpWrite || header.Opcode == transport.OpFallocate || isTruncation(r)
 	for _, inode := range s.connectionHold.listInodes() {
 		if header.NodeId != inode || !setsOwnTime {
-			s.checkStores(ctx, inode, arrivalTime)
+			s.checkStoresForRequest(ctx, r, inode, arrivalTime)
 		}
+	}
+}
+
+func (s *Server) checkStoresForRequest(ctx context.Context, r transport.Request, inode uint64, limit time.Duration) {
+	if file := s.stores.files.Get(inode); file != nil && mayHoldInodeLock(r, inode) {
+		file.lockHolderCount.Add(1)
+		defer file.lockHolderCount.Add(-1)
+	}
+	s.checkStores(ctx, inode, limit)
+}
+
+// mayHoldInodeLock reports whether the caller of the change r may hold the kernel's lock of the regular file inode.
+func mayHoldInodeLock(r transport.Request, inode uint64) bool {
+	switch header := r.GetHeader(); header.Opcode {
+	case transport.OpUnlink, transport.OpRename, transport.OpRename2:
+		return true
+	case transport.OpLink:
+		return transport.CastPrefix[fuse.LinkIn](r).Oldnodeid == inode
+	default:
+		return header.NodeId == inode
 	}
 }
 
@@ -154,49 +180,92 @@ func (s *Server) scanPages(ctx context.Context, inode uint64, file *mappedFile) 
 	if err != nil {
 		return err
 	}
-	mayHaveBacklog, err := s.waitForMarker(ctx, inode)
-	if laterCount, _ := file.GetProgress(); err != nil || (!wasRunning && !mayHaveBacklog && counts.Writeback == 0 && laterCount == arrivedCount) {
-		return err
+	if !wasRunning && counts.Writeback == 0 && s.tryWaitForCopies(ctx, inode) {
+		if laterCount, _ := file.GetProgress(); laterCount == arrivedCount {
+			return nil
+		}
 	}
 	return s.waitForAllWriteback(ctx, inode)
 }
 
-// waitForAllWriteback fails if no writeback of the mount ends within stalledWritebackTimeout. Those may be waiting for the caller's change.
+// waitForAllWriteback fails if the writeback waits for something other than the disk or the store, which may be the caller's change.
 func (s *Server) waitForAllWriteback(ctx context.Context, inode uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- s.writeBack(inode) }()
-	for {
-		_, finishedCount := s.writeback.getState()
+	go func() { result <- s.writeBack(ctx, inode) }()
+	_, lastFinishedCount := s.writeback.getState()
+	return waitWhileAdvancing(ctx, result, func() bool {
+		isRunning, finishedCount := s.writeback.getState()
+		hasFinished := finishedCount != lastFinishedCount
+		lastFinishedCount = finishedCount
+		return hasFinished || (isRunning && s.operations.fs.IsWaitingForStorage())
+	})
+}
+
+var errStalledWriteback = errors.New("the writeback has stalled")
+
+// waitWhileAdvancing returns the result, or errStalledWriteback once isAdvancing has been false for stalledWritebackTimeout.
+func waitWhileAdvancing(ctx context.Context, result <-chan error, isAdvancing func() bool) error {
+	for stallTime := time.Duration(0); stallTime < stalledWritebackTimeout; {
 		select {
 		case err := <-result:
 			return err
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(stalledWritebackTimeout):
+		case <-time.After(stallPollInterval):
 		}
-		if _, laterCount := s.writeback.getState(); laterCount == finishedCount {
-			return errors.New("the writeback has stalled")
+		if stallTime += stallPollInterval; isAdvancing() {
+			stallTime = 0
 		}
 	}
+	return errStalledWriteback
 }
 
 // writeBack returns once all earlier stores to inode have arrived.
-func (s *Server) writeBack(inode uint64) error {
-	return s.stores.flusher.run(context.Background(), s, inode, func(descriptor int) error {
-		err := unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-		if err != nil || !s.device.CopiesPagesForWriteback {
-			return err
-		}
-		var status unix.Statx_t
-		if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
-			return err
-		}
-		var regions []uint64
-		for offset := uint64(0); offset < status.Size; offset += pageset.RegionBytes {
-			regions = append(regions, offset)
-		}
-		return waitForCopies(context.Background(), descriptor, regions)
+func (s *Server) writeBack(ctx context.Context, inode uint64) error {
+	err := s.stores.flusher.run(context.Background(), s, inode, func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	})
+	if err != nil || !s.device.CopiesPagesForWriteback {
+		return err
+	} else if err := s.WaitForWriteback(ctx, inode); err != nil || s.tryWaitForCopies(ctx, inode) {
+		return err
+	}
+	return s.WaitForWriteback(ctx, inode)
+}
+
+// tryWaitForCopies also waits for a queue that an fsync or close has suspended. The kernel takes the inode's lock for that wait.
+// So it reports false if a possible holder of that waits for a check, or after lockedQueueTimeout, since a holder can also wait inside the kernel.
+func (s *Server) tryWaitForCopies(ctx context.Context, inode uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, lockedQueueTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		result <- s.stores.copyWaiter.run(context.Background(), s, inode, func(descriptor int) error {
+			var status unix.Statx_t
+			if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
+				return err
+			}
+			var regions []uint64
+			for offset := uint64(0); offset < status.Size; offset += pageset.RegionBytes {
+				regions = append(regions, offset)
+			}
+			return waitForCopies(ctx, descriptor, regions)
+		})
+	}()
+	for {
+		select {
+		case err := <-result:
+			return err == nil
+		case <-ctx.Done():
+			return false
+		case <-time.After(lockHolderPollInterval):
+		}
+		if file := s.stores.files.Get(inode); file == nil || file.lockHolderCount.Load() > 0 {
+			return false
+		}
+	}
 }
 
 func (s *Server) countPages(ctx context.Context, inode uint64, file *mappedFile) (counts unix.Cachestat_t, _ error) {
@@ -220,7 +289,7 @@ func (s *Server) tryWriteBack(ctx context.Context, inode uint64, timeout time.Du
 	defer cancel()
 	result := make(chan error, 1)
 	go func() {
-		err := s.writeBack(inode)
+		err := s.writeBack(ctx, inode)
 		s.stores.isFlushing.Store(false)
 		result <- err
 	}()

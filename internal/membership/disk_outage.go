@@ -49,6 +49,13 @@ func (i *Incarnation) IsInDiskOutageGrace() bool {
 	return isActive && duration < DiskOutageGrace
 }
 
+// IsWaitingForStorage reports whether a disk request or a heartbeat is over HeartbeatInterval late, or the disk is failing.
+func (i *Incarnation) IsWaitingForStorage() bool {
+	now := i.Now()
+	_, hasOutage := i.DiskOutage.GetDuration(now)
+	return hasOutage || i.DiskOutage.HasRequestBefore(now-HeartbeatInterval) || i.GetValidUntil() < now+ValidityWindow-2*HeartbeatInterval
+}
+
 // CheckDiskHealth returns an error while this member's disk requests stall, or fail for as long.
 func (i *Incarnation) CheckDiskHealth() error {
 	if duration, _ := i.DiskOutage.GetDuration(i.Now()); duration >= outage.StallTimeout {

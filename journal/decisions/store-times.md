@@ -1,4 +1,4 @@
-Status: in use since 0.6.0. It closes W19.
+Status: in use since 0.6.0. It closes W19, except for two waits before Linux 6.16.
 
 # The modification time of a store to a mapping
 
@@ -49,9 +49,18 @@ A node without writable pages still tests one flag. These are means of 2,000 one
 ## Before Linux 6.16
 
 `fuse_writepages_send` ends a page's writeback once a copy is in the file's private queue, so `cachestat` no longer sees it. The first version sent a marker request before the count, and left the rest. On Linux 6.12 an independent check
-then found the data newer in 2 of 113 rounds beside its `fsync`. Now the marker follows the count. If any writeback of the file ran or arrived around it, or the kernel may have a backlog, the node writes the file back
-and waits for the private queue with a direct read, which also covers a queue that `fsync` or `close` has suspended.
+then found the data newer in 2 of 113 rounds beside its `fsync`. Now a direct read follows the count. It waits for the private queue, also for one that `fsync` or `close` has suspended. If any writeback of the file
+ran or arrived around the count, the node writes the file back and waits for it.
 
-That wait ends if no writeback of the mount has finished for 1 s. The stores then get the time of their arrival, which POSIX permits, and which never makes an outdated index look current.
-No server can do better there. `fuse_page_mkwrite` sends no request, no notification or open flag reports a store, and neither `/proc` nor `ptrace` shows the queue. It drains only as writebacks are answered or a truncation ends,
-and those can be waiting for the change itself: for the space that an `unlink` frees, or for a directory lock that its caller holds in front of that `unlink`.
+That read takes the inode's lock while the queue has pages, and the holder can be a `chmod`, `link` or `unlink` that waits for the check. The second version waited 1 s for each of those, and
+`TestMixedPageCacheLoad` no longer finished on 6.12. Now the node first waits for the requests that it can see, which needs no lock, and abandons the read once a possible holder waits, or after 100 ms.
+That test takes 2.9 s of guest time, as before both versions.
+
+A writeback that waits for the disk or the store is waited for without a limit. That was reasoned, and only its loop has a test: a blocked disk write reached the old timeout in 3 of 3 rounds, but gave no wrong order.
+
+Two waits still end without the stores, which then get the time of their arrival. POSIX permits that, and it never makes an outdated index look current.
+`fuse_page_mkwrite` sends no request, no notification or open flag reports a store, and neither `/proc` nor `ptrace` shows the queue, so a server can only wait for it. Each of these waits can be for the change itself:
+
+- No writeback has finished for 1.5 s on working storage. It then waits for space, for a truncation or for another node. The `unlink` that frees the space, or the acknowledgement that the other node needs, can be behind a directory lock that the change's caller holds.
+- The queue is suspended, and its inode's lock is not free. `fuse_sync_writes` resumes it without a request. So a thread that is preempted there looks like a holder that waits inside the kernel, as
+  `lock_two_nondirectories` or a fault on a write's buffer does, for a lock of the change's caller. An UNLINK or RENAME does not name the inode that it has locked.

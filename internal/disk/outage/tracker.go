@@ -55,6 +55,18 @@ func (t *Tracker) extendOutage(start, end time.Duration) {
 	t.start, t.end = min(t.start, start), max(t.end, end)
 }
 
+// HasRequestBefore reports whether a running request has started before limit.
+func (t *Tracker) HasRequestBefore(limit time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for start := range t.pendingCounts {
+		if start < limit {
+			return true
+		}
+	}
+	return false
+}
+
 // GetDuration returns how long the current outage has lasted, and false if there is none.
 func (t *Tracker) GetDuration(now time.Duration) (duration time.Duration, isActive bool) {
 	t.mutex.Lock()

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -50,4 +51,19 @@ func (m *Manager) FollowPredecessorNotifications(ctx context.Context, serve func
 			serve(pair)
 		}
 	})
+}
+
+// AdoptAdvisoryLocks replaces the key of the predecessor of i for inode, which may be a delegation, unless locks is empty.
+func AdoptAdvisoryLocks(i *membership.Incarnation, inode uint64, locks meta.AdvisoryLocks) error {
+	if len(locks) == 0 {
+		return nil
+	}
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassMember.Key(i.Predecessor))
+	operation.Delete(meta.ClassAdvisory.Key(inode, i.Predecessor))
+	operation.Put(meta.ClassAdvisory.Key(inode, i.ID), locks.Encode())
+	if _, err := i.Committer.Commit(&operation); err != nil {
+		return fmt.Errorf("take over the advisory locks of inode %d: %w", inode, err)
+	}
+	return nil
 }

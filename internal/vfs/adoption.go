@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/completeness"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
@@ -22,17 +21,6 @@ import (
 // adoptionConcurrency bounds the stall of a handover, in which the commits for different files share batches.
 const adoptionConcurrency = 1024
 
-// RecordState is a version of an inode in the stored format. The zero value is none.
-type RecordState struct {
-	Value    []byte
-	Revision int64
-}
-
-func (r RecordState) decode(number uint64) *meta.Inode {
-	record, _ := meta.DecodeInode(kv.Pair{Key: meta.ClassInode.Key(number), Value: r.Value, ModRevision: r.Revision}) // Callers accept nil.
-	return record
-}
-
 // HandleState is a Handle for another process, which may run a later release. The zero value of a new field must be safe.
 type HandleState struct {
 	Inode   uint64
@@ -40,7 +28,7 @@ type HandleState struct {
 	Writer  completeness.WriterState
 	Locks   meta.AdvisoryLocks
 	// Record is the version whose size and permissions the kernel has, unless IsKernelStale. Program is the one that processes run.
-	Record, Program RecordState
+	Record, Program metacache.RecordState
 	// Failure is "" unless every call fails.
 	Failure      string
 	FailureErrno syscall.Errno
@@ -65,14 +53,14 @@ func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle 
 	} else if state.Failure != "" {
 		h.fail(errors.New(state.Failure))
 	}
-	if record := state.Record.decode(n.GetNumber()); record != nil {
+	if record := state.Record.Decode(n.GetNumber()); record != nil {
 		fs.table.UpdateCachedRecord(&n.Inode, record, record.Revision) // Later reads show what the kernel lacks.
 	}
 	if n.open.isLinkable.Store(state.IsLinkable); state.IsKernelStale || n.GetRecord() == nil {
 		n.kernel.MarkStale()
 	}
 	if isExecuting {
-		n.open.executions.Import(s.executions, state.Program.decode(n.GetNumber()))
+		n.open.executions.Import(s.executions, state.Program.Decode(n.GetNumber()))
 	}
 	for owner, process := range state.WriterProcesses {
 		h.IdentifyWriter(owner, func() uint32 { return process })
@@ -167,7 +155,6 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 	}, err
 }
 
-// adoptAdvisoryLocks replaces the predecessor's key, which may be a delegation.
 func adoptAdvisoryLocks(s *session, n *inode) error {
 	var locks meta.AdvisoryLocks
 	for _, held := range n.open.appendLockingHandles(nil) {
@@ -178,17 +165,7 @@ func adoptAdvisoryLocks(s *session, n *inode) error {
 	if n.open.executions.HasLock() {
 		locks = lock.AddRange(locks, meta.NewExecutionLock(false))
 	}
-	if len(locks) == 0 {
-		return nil
-	}
-	var operation kv.Operation
-	operation.RequirePresent(meta.ClassMember.Key(s.Predecessor))
-	operation.Delete(meta.ClassAdvisory.Key(n.GetNumber(), s.Predecessor))
-	operation.Put(meta.ClassAdvisory.Key(n.GetNumber(), s.ID), locks.Encode())
-	if _, err := s.Committer.Commit(&operation); err != nil {
-		return fmt.Errorf("take over the advisory locks of inode %d: %w", n.GetNumber(), err)
-	}
-	return nil
+	return lock.AdoptAdvisoryLocks(s.Incarnation, n.GetNumber(), locks)
 }
 
 func adoptEntry(ctx context.Context, s *session, n *inode) error {

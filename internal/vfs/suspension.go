@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/lock"
-	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -128,19 +127,11 @@ func (fs *FileSystem) Retire(ctx context.Context) (leave func(context.Context) e
 	}, err
 }
 
-// exportRecord accepts nil.
-func exportRecord(record *meta.Inode) RecordState {
-	if record == nil {
-		return RecordState{}
-	}
-	return RecordState{Value: record.Encode(), Revision: record.Revision}
-}
-
 // Export returns the argument for ImportHandle. It follows CheckSuspended.
 func (h *Handle) Export() HandleState {
 	n := h.inode
 	state := HandleState{
-		Inode: n.GetNumber(), Options: h.options, Writer: n.completeness.Export(&h.writer), Record: exportRecord(n.GetRecord()),
+		Inode: n.GetNumber(), Options: h.options, Writer: n.completeness.Export(&h.writer), Record: metacache.ExportRecord(n.GetRecord()),
 		HasChangedFile: h.hasChangedFile.Load(), HasReadUnfinishedFile: h.hasReadUnfinishedFile.Load(), ReportsFailure: h.reportsFailure.Load(),
 		IsSubscribed: h.IsSubscribed(), IsLinkable: n.open.isLinkable.Load(), IsKernelStale: n.kernel.MayBeStale() || n.kernel.IsRefreshing(),
 		WriterProcesses: h.fs.session.Load().writeOwners.ListWriters(h),
@@ -149,6 +140,6 @@ func (h *Handle) Export() HandleState {
 		state.Failure = failure.Error()
 		errors.As(failure, &state.FailureErrno)
 	}
-	state.Program, state.Locks = exportRecord(n.open.executions.GetProgram()), n.open.locks.ListRanges(&h.locks)
+	state.Program, state.Locks = metacache.ExportRecord(n.open.executions.GetProgram()), n.open.locks.ListRanges(&h.locks)
 	return state
 }

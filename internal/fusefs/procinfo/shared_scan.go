@@ -1,12 +1,18 @@
 package procinfo
 
-import "sync"
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
 
 // descriptorScan is one pass over the descriptors of a process, for all its threads that asked before the pass began.
 type descriptorScan struct {
-	found descriptorsByInode
-	err   error
-	done  chan struct{}
+	// thread is the one whose descriptors are read.
+	thread uint32
+	found  descriptorsByInode
+	err    error
+	done   chan struct{}
 }
 
 // scanQueue has the scan that runs for a process, and the one that follows it or nil.
@@ -30,11 +36,22 @@ func (r *Reader) FindCallersWritableDescriptors(thread uint32, inode uint64) ([]
 		if previous != nil {
 			<-previous.done
 		}
+		scan.thread = thread
 		scan.err = r.addWritableDescriptors(thread, scan.found)
 		r.scans.finishScan(process)
 	}
-	<-scan.done
+	if <-scan.done; scan.thread != thread && !shareDescriptorTable(scan.thread, thread) {
+		return r.FindWritableDescriptors(thread, inode)
+	}
 	return scan.found[inode], scan.err
+}
+
+// shareDescriptorTable also reports false if a thread has exited. The call takes the lock of execve, which
+// a process gets only after the exit of its other threads, and so not while one of them waits for this node.
+func shareDescriptorTable(first, second uint32) bool {
+	const kcmpFiles = 2 // KCMP_FILES of linux/kcmp.h
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(first), uintptr(second), kcmpFiles, 0, 0, 0)
+	return errno == 0 && order == 0
 }
 
 // joinScan adds inode to a scan that has not begun. Its first member runs it, after previous unless that is nil.

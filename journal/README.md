@@ -128,6 +128,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [flaky-tests](flaky-tests.md): Tests that failed by chance
 - [soak](soak.md): What grew during the soak
 - [separate-machines](separate-machines.md): Faults and long runs on separate machines
+- [gate-0.6](gate-0.6.md): The independent review of each lost-data and wrong-answer row of 0.5.0
 - [promise-check-0.6](promise-check-0.6.md): The independent check of 0.6.0's promises
 - [promise-check-0.4](promise-check-0.4.md): The independent check of 0.4.0's promises (superseded)
 - [review](review.md): A review against the sources of etcd, Pebble and Linux (superseded)

@@ -297,12 +297,6 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/vfs/writeback$
             - github.com/leasefs/leasefs/internal/wait$
-        vfs-resume:
-          files: ["**/internal/vfs/resume/*.go", "!$test"]
-          list-mode: strict
-          allow:
-            - $gostd
-            - golang.org/x/sync/errgroup$
         vfs-splitwrite:
           files: ["**/internal/vfs/splitwrite/*.go", "!$test"]
           list-mode: strict

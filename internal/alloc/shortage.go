@@ -170,11 +170,7 @@ func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error)
 		return nil, err
 	}
 	state := &reclaimState{horizonPairs: snapshot.Results[0].Pairs, retainsPins: meta.CollectRetainers(snapshot.Results[3].Pairs)}
-	areaRetentions, err := a.incarnation.ReleaseUnwritableAreas(ctx, snapshot.Results[2].Pairs)
-	if err != nil {
-		return nil, err
-	}
-	retainedAreas := meta.FindRetainedAreas(snapshot.Results[1].Pairs, areaRetentions)
+	retainedAreas := meta.FindRetainedAreas(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
 	state.ownerPairs = slices.DeleteFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return retainedAreas[meta.GetKeyNumber(pair.Key, 0)] != 0 })
 	for _, pair := range state.ownerPairs {
 		owner, err := meta.DecodeAreaOwner(pair)

@@ -146,20 +146,6 @@ func MarkRevokedWriters(record *meta.Inode, volume *meta.Volume, isRevoked func(
 	}
 }
 
-// TransferWriter gives the entry of the revoked incarnation previous to next, and ends its lock without a mark. It replaces
-// MarkRevokedWriters if next has every write of previous.
-func TransferWriter(record *meta.Inode, previous, next uint64) {
-	record.UnfinishedWriters = slices.Clone(record.UnfinishedWriters)
-	for index := range record.UnfinishedWriters {
-		if writer := &record.UnfinishedWriters[index]; writer.Incarnation == previous {
-			writer.Incarnation = next
-		}
-	}
-	if record.Writer == previous {
-		record.ClearWriter()
-	}
-}
-
 // MarkAllWriters is MarkRevokedWriters for a volume without members.
 func MarkAllWriters(record *meta.Inode, volume *meta.Volume) {
 	MarkRevokedWriters(record, volume, func(uint64) bool { return true })

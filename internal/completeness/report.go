@@ -4,8 +4,8 @@ import "github.com/leasefs/leasefs/internal/meta"
 
 // A local file system reports a failed writeback that nobody has seen to the next fsync, through any descriptor, unless the machine
 // has crashed since. The loss of an incarnation is such a failure while its process runs, and a crash once that has ended. So a mark
-// names the incarnation, and the next fsync asks whether its process may still run. A lock holder that loses writes is
-// killed, so those are always lost as in a crash.
+// names the incarnation, and the next fsync asks whether its process may still run. A fence kills the holders of advisory locks,
+// so their writes are always lost as in a crash.
 
 // addUnreportedWriter follows the AddLoss for a revoked incarnation.
 func addUnreportedWriter(record *meta.Inode, incarnation uint64) {

@@ -75,14 +75,6 @@ func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
 	}
 }
 
-// MayHaveLostLock implements vfs.Kernel. The check of a possible holder can wait, which also counts as one.
-func (s *Server) MayHaveLostLock(thread uint32) bool {
-	l := &s.lostLocks
-	ctx, cancel := context.WithTimeout(context.Background(), mappingSearchTimeout)
-	defer cancel()
-	return l.searchCount.Load() > 0 || l.killer.IsInitAHolder() || l.killer.IsKilled(thread) || l.killer.CheckCaller(ctx, thread) != nil
-}
-
 func (s *Server) listMappableFiles() (files []lockholder.MappableFile) {
 	for _, open := range s.operations.files.list() {
 		if inode, opener := open.Identify(); open.IsMappableForWriting() {

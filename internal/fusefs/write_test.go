@@ -18,7 +18,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -112,7 +111,6 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 				members, err := membership.ListMembers(ctx, v.Client)
 				require.NoError(t, err)
 				v.Store.RevokeLease(members[0].Lease)
-				deleteAdvisoryKeys(t, v)
 				time.Sleep(10 * time.Second)
 				_, err = fs.GetAttributes(ctx, logInode)
 				assert.NoError(t, err, "the node has rejoined")
@@ -125,12 +123,4 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 			})
 		})
 	}
-}
-
-// deleteAdvisoryKeys does what conflicting grants on another node do, so that no lock is taken back.
-func deleteAdvisoryKeys(t *testing.T, v *memvolume.Volume) {
-	var operation kv.Operation
-	operation.DeleteSpan(meta.ClassAdvisory.GetSpan())
-	_, err := v.Client.Apply(t.Context(), &operation)
-	require.NoError(t, err)
 }

@@ -42,9 +42,7 @@ type advisoryState struct {
 	ownRevision int64
 	own         meta.AdvisoryLocks
 	foreign     []HeldLock
-	// revoked has the locks of revoked incarnations, which block nobody.
-	revoked []HeldLock
-	queue   []queuedRequest
+	queue       []queuedRequest
 	// isInMemory means that the state comes from this node's delegation, and has no revision or queue.
 	isInMemory bool
 	// isSharedOnly means that this delegation is shared, so foreign may lack shared locks.
@@ -110,11 +108,7 @@ func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
 		}
 		if holder := meta.GetKeyNumber(pair.Key, 1); holder == a.incarnation.ID {
 			state.own, state.ownRevision = locks, pair.ModRevision
-		} else if a.incarnation.IsKnownRevoked(holder) {
-			for _, lock := range locks {
-				state.revoked = append(state.revoked, HeldLock{lock, holder})
-			}
-		} else {
+		} else if !a.incarnation.IsKnownRevoked(holder) {
 			if locks.IsDelegation() {
 				state.delegates = append(state.delegates, holder)
 			}
@@ -246,7 +240,6 @@ func (a Advisory) updateOwnLocks(ctx context.Context, update func(*advisoryState
 func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operation *kv.Operation) (revision int64, err error) {
 	if operation.RequireRevision(a.getOwnKey(), state.ownRevision); change.isGrant {
 		operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
-		a.deleteRevokedConflicts(operation, state, change.locks)
 	}
 	if len(change.locks) == 0 {
 		operation.Delete(a.getOwnKey())

@@ -15,16 +15,15 @@ import (
 // Areas. An incarnation writes data only to unreferenced blocks of its own areas, and commits nothing without its lease.
 // No other node allocates in a retained area, not even blocks that are freed there later. So a write that a fence has
 // missed changes no file. Only Incarnation.Close, fence.Liveness or an operator releases areas, never a timeout.
-// Even after a fence that cannot miss, they hold the buffers that the process may take back, until a write needs the space.
 //
-// Pins and advisory keys. They stay until the process has pinned its open files under a new incarnation, or cannot join again.
+// Pins. They stay until the process has pinned its open files under a new incarnation, or cannot join again.
 //
 // Horizon. A file that was opened in the last second before a pause has no pin, and the store cannot tell which one
 // that is. So package reclaim pins each orphan that existed at the fence and had a name at the last read horizon. That ends with the pins.
 
 // planRetention adds to the tombstone of victim the records that liveness calls for.
 func planRetention(ctx context.Context, client *kv.Client, operation *kv.Operation, victim meta.Retention, liveness fence.Liveness) error {
-	if liveness.MayWrite || liveness.MayRejoin {
+	if liveness.MayWrite {
 		operation.Put(meta.RetainedAreas.GetKey(victim.Incarnation), victim.Encode())
 	}
 	if !liveness.MayRejoin {
@@ -81,7 +80,7 @@ func releaseSelected(ctx context.Context, client *kv.Client, retentions []meta.R
 	apply := func(operation *kv.Operation) (int64, error) { return client.Apply(ctx, operation) }
 	if err := deleteKeys(apply, horizonKeys); err != nil {
 		return nil, err
-	} else if err := deleteOwnedKeys(ctx, client, apply, retainedKeys, pinOwners); err != nil {
+	} else if err := deleteOwnedKeys(ctx, client, apply, pinKeys, pinOwners); err != nil {
 		return nil, err
 	} else if err := deleteKeys(apply, otherKeys); err != nil {
 		return nil, err
@@ -114,61 +113,27 @@ func ReleasePins(ctx context.Context, client *kv.Client, isSelected func(incarna
 func (c Config) hasEnded(retention meta.Retention) bool {
 	liveness := fence.InspectLiveness(c.Fence, retention.FenceIdentity)
 	if retention.Kind == meta.RetainedAreas {
-		return !liveness.MayWrite && !liveness.MayRejoin
+		return !liveness.MayWrite
 	}
 	return !liveness.MayRejoin
 }
 
-// ReleaseUnwritableAreas is for a write that waits for space. It takes pairs of meta.RetainedAreas, and returns those that must stay.
-func (i *Incarnation) ReleaseUnwritableAreas(ctx context.Context, pairs []kv.Pair) (kept []kv.Pair, _ error) {
-	var released []string
-	for index, retention := range decodeRetentions(pairs) {
-		if fence.InspectLiveness(i.Fence, retention.FenceIdentity).MayWrite {
-			kept = append(kept, pairs[index])
-		} else {
-			released = append(released, pairs[index].Key)
-		}
-	}
-	return kept, deleteKeys(i.Committer.Commit, released)
-}
-
 // releaseEnded is the coordinator's pass over the pairs of meta.ClassRetention.
 func (i *Incarnation) releaseEnded(ctx context.Context, pairs []kv.Pair) error {
-	retentions, hasPins := decodeRetentions(pairs), map[uint64]bool{}
-	for _, retention := range retentions {
-		hasPins[retention.Incarnation] = hasPins[retention.Incarnation] || retention.Kind == meta.RetainedPins
-	}
-	_, err := releaseSelected(ctx, i.Client, retentions, func(retention meta.Retention) bool {
-		// A process that has released its pins takes back no more buffers, although it runs.
-		isUnused := retention.Kind == meta.RetainedAreas && !hasPins[retention.Incarnation]
-		return i.hasEnded(retention) || (isUnused && !fence.InspectLiveness(i.Fence, retention.FenceIdentity).MayWrite)
-	})
+	_, err := releaseSelected(ctx, i.Client, decodeRetentions(pairs), i.hasEnded)
 	return err
 }
 
 // Close ends the incarnation, waits for its disk writes, and records that it has left, which revokes
 // its locks, pins and areas at once. The caller must have stopped answering from its caches.
-func (i *Incarnation) Close(ctx context.Context) error { return i.close(ctx, fence.Liveness{}, false) }
+func (i *Incarnation) Close(ctx context.Context) error { return i.close(ctx, fence.Liveness{}) }
 
 // CloseForRejoin is Close that retains the pins and the read horizon, until the caller calls ReleasePins.
 func (i *Incarnation) CloseForRejoin(ctx context.Context) error {
-	return i.close(ctx, fence.Liveness{MayRejoin: true}, false)
+	return i.close(ctx, fence.Liveness{MayRejoin: true})
 }
 
-// CloseForReclaim is CloseForRejoin that also retains the areas, until the caller calls ReleaseAreas.
-func (i *Incarnation) CloseForReclaim(ctx context.Context) error {
-	return i.close(ctx, fence.Liveness{MayRejoin: true}, true)
-}
-
-// ReleaseAreas follows a successful CloseForReclaim of each incarnation in ids.
-func ReleaseAreas(ctx context.Context, client *kv.Client, ids []uint64) error {
-	_, err := ReleaseRetentions(ctx, client, func(retention meta.Retention) bool {
-		return retention.Kind == meta.RetainedAreas && slices.Contains(ids, retention.Incarnation)
-	})
-	return err
-}
-
-func (i *Incarnation) close(ctx context.Context, liveness fence.Liveness, keepsAreas bool) error {
+func (i *Incarnation) close(ctx context.Context, liveness fence.Liveness) error {
 	i.end()
 	i.Committer.Wait()
 	i.tasks.Wait()
@@ -177,7 +142,7 @@ func (i *Incarnation) close(ctx context.Context, liveness fence.Liveness, keepsA
 		member := meta.Member{Incarnation: i.ID, NodeName: i.NodeName, FenceIdentity: i.Writer.Identity()}
 		err = recordTombstone(ctx, i.Client, member, meta.TombstoneOfLeave, liveness)
 	}
-	if err == nil && !keepsAreas { // A fencer may have recorded the tombstone.
+	if err == nil { // A fencer may have recorded the tombstone.
 		_, err = ReleaseRetentions(ctx, i.Client, func(retention meta.Retention) bool {
 			return retention.Incarnation == i.ID && (retention.Kind == meta.RetainedAreas || !liveness.MayRejoin)
 		})

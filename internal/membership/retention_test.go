@@ -69,21 +69,6 @@ func TestTimeReleasesNoRetention(t *testing.T) {
 	})
 }
 
-func TestAreasThatCannotBeWrittenEndWithThePins(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v := memvolume.Format(t, 4)
-		survivor, victim := v.Join(v.NewConfig(nil, nil)), addRetainer(t, v)
-		sweep := func() {
-			require.NoError(t, survivor.SweepTombstones(t.Context(), func(context.Context) error { return nil }))
-		}
-		sweep()
-		requireRetentions(t, v, meta.RetainedAreas, meta.RetainedPins, meta.RetainedHorizon)
-		require.NoError(t, membership.ReleasePins(t.Context(), v.Client, func(id uint64) bool { return id == victim.ID }))
-		sweep()
-		requireRetentions(t, v)
-	})
-}
-
 func TestJoinSkipsTheDiskSlotOfARevokedWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)

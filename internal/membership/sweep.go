@@ -13,12 +13,11 @@ type ownedKeys struct {
 	index int
 }
 
-// retainedKeys stay with meta.RetainedPins.
-var retainedKeys = []ownedKeys{{meta.ClassPin, 1}, {meta.ClassAdvisory, 1}}
+var pinKeys = ownedKeys{meta.ClassPin, 1}
 
 // revokedKeys end with the revocation of their owner.
 var revokedKeys = []ownedKeys{
-	{meta.ClassLock, 2}, {meta.ClassAdvisoryWait, 1},
+	{meta.ClassLock, 2}, {meta.ClassAdvisory, 1}, {meta.ClassAdvisoryWait, 1},
 	{meta.ClassSubscription, 1}, {meta.ClassUnsavedAppend, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0}, {meta.ClassOpenWriter, 1},
 }
 
@@ -40,15 +39,17 @@ func (i *Incarnation) SweepTombstones(ctx context.Context, adopt func(context.Co
 	if err := i.adoptBroadcasts(ctx, revoked); err != nil {
 		return err
 	}
-	if err := deleteOwnedKeys(ctx, i.Client, i.Committer.Commit, revokedKeys, revoked); err != nil {
-		return err
+	for _, owned := range revokedKeys {
+		if err := deleteOwnedKeys(ctx, i.Client, i.Committer.Commit, owned, revoked); err != nil {
+			return err
+		}
 	}
 	for _, retention := range decodeRetentions(snapshot.Results[1].Pairs) {
 		if retention.Kind == meta.RetainedPins {
 			delete(revoked, retention.Incarnation)
 		}
 	}
-	if err := deleteOwnedKeys(ctx, i.Client, i.Committer.Commit, retainedKeys, revoked); err != nil {
+	if err := deleteOwnedKeys(ctx, i.Client, i.Committer.Commit, pinKeys, revoked); err != nil {
 		return err
 	}
 	if err := adopt(ctx); err != nil {
@@ -58,14 +59,10 @@ func (i *Incarnation) SweepTombstones(ctx context.Context, adopt func(context.Co
 	return err
 }
 
-func deleteOwnedKeys(ctx context.Context, client *kv.Client, commit func(*kv.Operation) (int64, error), classes []ownedKeys, revoked map[uint64]bool) (err error) {
-	for index := 0; index < len(classes) && len(revoked) > 0 && err == nil; index++ {
-		err = deleteKeysOfClass(ctx, client, commit, classes[index], revoked)
+func deleteOwnedKeys(ctx context.Context, client *kv.Client, commit func(*kv.Operation) (int64, error), keys ownedKeys, revoked map[uint64]bool) error {
+	if len(revoked) == 0 {
+		return nil
 	}
-	return err
-}
-
-func deleteKeysOfClass(ctx context.Context, client *kv.Client, commit func(*kv.Operation) (int64, error), keys ownedKeys, revoked map[uint64]bool) error {
 	deletion := &kv.Operation{}
 	for pair, err := range client.Scan(ctx, keys.class.GetSpan()) {
 		if err != nil {

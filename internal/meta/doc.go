@@ -107,7 +107,7 @@
 //   - "E" | incarnation | Its "M" record, from a reservation fence until its host joins again. No other host may use its initiator
 //     names
 //   - "d" | kind, incarnation | Version 4. JSON: node_name, fence_identity, horizon. The revoked incarnation keeps its areas and slot
-//     (kind 1), its pins and "K" keys (2), or the orphans after horizon (3)
+//     (kind 1), its pins (2), or the orphans after horizon (3)
 //   - "H" | incarnation | uint: the revision of its read horizon
 //   - "X" | incarnation, lane byte, optional marker byte | uint: the sequence number of its last batch, or of a failed operation in
 //     it. Without a marker byte, the inline log follows

@@ -14,7 +14,6 @@ func (CachelessKernel) NoteLostLocks([]LostLock)                       {}
 func (CachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 func (CachelessKernel) HoldConnection(uint64, func() bool)             {}
 
-func (CachelessKernel) MayHaveLostLock(uint32) bool                                      { return true }
 func (CachelessKernel) HasConnectionEnded() bool                                         { return false }
 func (CachelessKernel) RefreshAttributes(context.Context, uint32, *Attributes) bool      { return true }
 func (CachelessKernel) OpenKernelSize(context.Context, uint32, uint64) KernelSize        { return nil }

@@ -23,7 +23,6 @@
 //	splitwrite                 write calls that arrive in several pieces
 //	lockrange, writeowner,     advisory locks, and the writes and programs that they protect
 //	execution
-//	resume                     what the next incarnation takes back after a fence
 //
 // # Lock order
 //

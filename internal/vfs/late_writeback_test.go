@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -138,7 +139,7 @@ func TestOnlyTheDeadlineOfARecallEndsTheWaitForWriteback(t *testing.T) {
 	t.Parallel()
 	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 200*time.Second)
 	require.True(t, hasEnded)
-	require.NoError(t, err, "the next incarnation has taken the pages back")
+	require.ErrorIs(t, err, kv.ErrFenced)
 	hasEnded, err = dropPagesBesideBlockedWriteback(t, false, time.Hour)
 	require.False(t, hasEnded)
 	require.NoError(t, err)

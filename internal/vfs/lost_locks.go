@@ -3,7 +3,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -11,13 +10,10 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const (
-	changePollInterval = 10 * time.Millisecond
-	admissionTimeout   = 500 * time.Millisecond
-)
+const changePollInterval = 10 * time.Millisecond
 
 // A program may use an advisory lock to protect any file or name. So the Kernel ends the holders of lost locks before the next session
-// serves, which also follows the end of every change that was admitted earlier.
+// starts, which also follows the end of every change that was admitted earlier.
 
 // LostLock describes the advisory locks that a handle had when its session ended.
 type LostLock struct {
@@ -54,17 +50,28 @@ func (a Admission) End() {
 	}
 }
 
-// waitForAdmittedChanges follows the end of the session. If that had advisory locks, it precedes isAwaitingRejoin, so that each
-// admitted change fails instead of waiting for the next session. A change can itself wait for a writeback, which then must fail too.
-func waitForAdmittedChanges(ctx context.Context, s *session) {
-	if !slices.ContainsFunc(s.fs.table.listAll(), func(n *inode) bool { return len(n.open.locks.ListAllRanges()) > 0 }) {
-		return
+// reportLostLocks follows the end of the session. It must precede isAwaitingRejoin, so that each admitted change fails
+// instead of waiting for the next session.
+func (s *session) reportLostLocks(ctx context.Context) error {
+	locks := s.fs.listLostLocks()
+	if len(locks) == 0 {
+		return nil
 	}
-	for deadline := s.Now() + admissionTimeout; s.admissionCount.Load() > 0 && wait.Sleep(ctx, changePollInterval) == nil; {
-		if s.Now() > deadline && !wait.IsClosed(s.discardsPages) {
-			close(s.discardsPages)
+	s.fs.config.Kernel.NoteLostLocks(locks)
+	for s.admissionCount.Load() > 0 {
+		if err := wait.Sleep(ctx, changePollInterval); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// listLostLocks decides which advisory locks the end of a session has lost: all of them.
+func (fs *FileSystem) listLostLocks() (locks []LostLock) {
+	for _, n := range fs.table.listAll() {
+		locks = n.open.appendLockingHandles(locks)
+	}
+	return locks
 }
 
 func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {

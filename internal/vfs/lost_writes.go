@@ -88,7 +88,7 @@ func (h *Handle) syncChanges(ctx context.Context, coversOtherNodes bool) error {
 
 func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	h.reportsFailure.Store(true)
-	err := h.runSave(ctx, func() error { return h.publishWrites(ctx) })
+	err := h.publishWrites(ctx)
 	h.reportsFailure.Store(err != nil && ctx.Err() == nil)
 	return err
 }

@@ -15,11 +15,9 @@ import (
 type openState struct {
 	locks lockrange.Table
 	// isLinkable means that the file was created without a name, and has not had one since.
-	isLinkable atomic.Bool
-	// hasFailedSave means that a handle with Handle.hasFailedSave has been released while others are open.
-	hasFailedSave atomic.Bool
-	executions    execution.File
-	writerProbes  writerProbes
+	isLinkable   atomic.Bool
+	executions   execution.File
+	writerProbes writerProbes
 
 	mutex   sync.Mutex
 	handles handleSet
@@ -85,21 +83,12 @@ func (n *inode) failWriters(cause error) {
 	}
 }
 
-// dropPin forgets the hold and pin of a lost session.
-func (n *inode) dropPin() {
-	n.open.mutex.Lock()
-	defer n.open.mutex.Unlock()
-	n.pin.Drop()
-}
-
-// dropAdvisoryLocks follows their loss with the session s.
-func (n *inode) dropAdvisoryLocks(s *session) {
+// dropOpenState forgets the hold, pin and advisory locks of a lost session.
+func (n *inode) dropOpenState() {
 	o := &n.open
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for owner := range o.locks.GetRangeLockOwners() {
-		s.processLocks.SetHolder(owner, n.GetNumber(), false)
-	}
+	n.pin.Drop()
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
 	o.locks.Drop(func() {
 		for _, h := range o.handles {
@@ -160,9 +149,7 @@ func (s *session) tryAddHandle(h *Handle) (bool, error) {
 func (fs *FileSystem) removeHandle(h *Handle) {
 	o := &h.inode.open
 	o.mutex.Lock()
-	if o.handles.remove(h); h.hasFailedSave.Load() {
-		o.hasFailedSave.Store(true)
-	}
+	o.handles.remove(h)
 	if h.options.IsWritable {
 		o.writerCount--
 	}
@@ -171,7 +158,6 @@ func (fs *FileSystem) removeHandle(h *Handle) {
 	}
 	if h.inode.pin.Close(); len(o.handles) == 0 {
 		o.isMapped = false
-		o.hasFailedSave.Store(false)
 		h.inode.split.Forget()
 	}
 	o.mutex.Unlock()

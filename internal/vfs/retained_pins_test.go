@@ -144,7 +144,7 @@ func TestOpenOrphanSurvivesATombstoneOfItsOwnNode(t *testing.T) {
 		f.volume.Store.RevokeLease(members[1].Lease)
 		time.Sleep(membership.ValidityWindow) // No other node has recorded a fence yet.
 		require.Equal(t, 1, f.volume.CountKeys(meta.ClassMember))
-		require.Equal(t, 3, f.volume.CountKeys(meta.ClassRetention))
+		require.Equal(t, 2, f.volume.CountKeys(meta.ClassRetention))
 		f.fenceVictim()
 		f.overwriteFreeSpace()
 		f.resumeVictim()

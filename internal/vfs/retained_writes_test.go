@@ -204,12 +204,10 @@ func TestExpiredRecallOfARetainedBufferEndsTheIncarnation(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		o := newOutage(t, false)
-		handle, inode := o.retainWrite(t)
+		handle, _ := o.retainWrite(t)
 		require.ErrorIs(t, renameLog(t, o.remote), vfs.ErrIncompleteFile)
 		o.setActive(false)
-		time.Sleep(time.Minute)
-		require.NoError(t, handle.Flush(t.Context(), 0), "the next incarnation has taken the buffer back")
-		require.Equal(t, "saved and retained", string(readLog(t, openFile(t, o.remote, inode, vfs.OpenOptions{}))))
+		require.ErrorIs(t, handle.Flush(t.Context(), 0), kv.ErrFenced)
 	})
 }
 

@@ -3,7 +3,6 @@ package vfs
 import (
 	"fmt"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -15,18 +14,7 @@ import (
 // PublishEarlierWrites precedes WritePages. It omits shared appends, whose publication can need
 // a lock of the node that waits for this writeback. A loss that the owner has not seen fails one writeback.
 func (h *Handle) PublishEarlierWrites() error {
-	for pages := h.inode.kernel.GetPages(); ; {
-		s := h.fs.session.Load()
-		if err := h.publishWritesOfLockOwners(s); err != nil || s.Lifetime.Err() == nil {
-			return err
-		} else if !h.inode.waitForReclaimedPages(s, pages) {
-			return kv.ErrFenced
-		}
-	}
-}
-
-func (h *Handle) publishWritesOfLockOwners(s *session) error {
-	owners := h.inode.open.locks.GetRangeLockOwners()
+	s, owners := h.fs.session.Load(), h.inode.open.locks.GetRangeLockOwners()
 	if len(owners) == 0 {
 		return nil
 	}
@@ -58,11 +46,11 @@ func (s *session) writeBackLockedStores(n *inode, request meta.AdvisoryLock) {
 
 // StartWrite is writeowner.Table.StartWrite.
 func (h *Handle) StartWrite(owner uint64) (finish func()) {
-	h.inode.completeness.NoteWritingProcess(&h.writer, h.fs.processLocks.HasLock(owner))
-	return h.fs.writeOwners.StartWrite(h, owner)
+	h.inode.completeness.NoteWritingProcess(&h.writer, h.fs.session.Load().processLocks.HasLock(owner))
+	return h.fs.session.Load().writeOwners.StartWrite(h, owner)
 }
 
 // IdentifyWriter is writeowner.Table.IdentifyWriter.
 func (h *Handle) IdentifyWriter(owner uint64, readProcessID func() uint32) {
-	h.fs.writeOwners.IdentifyWriter(h, owner, readProcessID)
+	h.fs.session.Load().writeOwners.IdentifyWriter(h, owner, readProcessID)
 }

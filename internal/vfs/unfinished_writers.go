@@ -111,8 +111,6 @@ func (n *inode) isCompletenessDue(s *session) bool {
 func (s *session) storeCompleteness(ctx context.Context, n *inode, release filedata.LockRelease) error {
 	if !n.isCompletenessDue(s) {
 		return nil
-	} else if n.data.IsSuspended() {
-		return kv.ErrFenced
 	}
 	return s.runDetached(ctx, n, func() error {
 		if isHeld, err := s.inodeLocks.LockIfExclusive(s.Lifetime, &n.lock); err != nil {
@@ -158,9 +156,9 @@ func (n *inode) storeLoss(ctx context.Context, s *session) {
 	}
 }
 
-// failUnfinishedHandles follows the end of s, whose revocation marks the file of its last record.
-// Nobody else can use a file without a name, so its handles keep working.
-func (n *inode) failUnfinishedHandles(s *session, record *meta.Inode) {
+// failUnfinishedHandles follows the end of s, whose revocation marks the file. Nobody else can use a file without a name, so its handles keep working.
+func (n *inode) failUnfinishedHandles(s *session) {
+	record := n.GetRecord()
 	isListed := s.appender.IsRegistered(&n.appends) ||
 		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
 	if isListed {

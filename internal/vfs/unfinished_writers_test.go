@@ -54,14 +54,6 @@ func (f *outputFixture) rejoin() {
 	time.Sleep(time.Minute)
 }
 
-// rejoinAfterAnEdit waits for the fence, and changes the file, so that the producer cannot take it back.
-func (f *outputFixture) rejoinAfterAnEdit() {
-	time.Sleep(20 * time.Second)
-	_, err := f.consumer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{Mode: new(uint32(0o640))})
-	require.NoError(f.t, err)
-	f.rejoin()
-}
-
 func (f *outputFixture) create(options vfs.OpenOptions) {
 	handle, attributes, err := f.producer.Create(f.t.Context(), describeFile("log"), options)
 	require.NoError(f.t, err)
@@ -204,7 +196,7 @@ func TestEachEndOfANodeLeavesTheSameOutputsIncomplete(t *testing.T) {
 	} {
 		for endName, endNode := range map[string]func(f *outputFixture){
 			"before the fence": func(f *outputFixture) { f.isPartitioned.Store(true) },
-			"after the rejoin": func(f *outputFixture) { f.isPartitioned.Store(true); f.rejoinAfterAnEdit() },
+			"after the rejoin": func(f *outputFixture) { f.isPartitioned.Store(true); time.Sleep(20 * time.Second); f.rejoin() },
 			"clean stop":       func(f *outputFixture) { require.NoError(f.t, f.producer.Close(f.t.Context())) },
 		} {
 			runWithOutputFixture(t, name+"/"+endName+"/read", func(f *outputFixture) {
@@ -313,7 +305,8 @@ func TestIncompleteOutputAfterALaterCall(t *testing.T) {
 			require.NoError(f.t, err)
 			f.isPartitioned.Store(true)
 			testCase.call(f)
-			f.rejoinAfterAnEdit()
+			time.Sleep(20 * time.Second)
+			f.rejoin()
 			require.ErrorIs(f.t, f.handle.Write(f.t.Context(), 0, []byte("late"), vfs.WriteOptions{IsAppend: true}), kv.ErrFenced)
 			time.Sleep(time.Second)
 			f.requireContent(testCase.content, testCase.readErr)

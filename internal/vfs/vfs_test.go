@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/alloc"
-	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -49,17 +48,6 @@ func createFile(t *testing.T, fs *vfs.FileSystem, name string) (*vfs.Handle, uin
 	handle, attributes, err := fs.Create(t.Context(), describeFile(name), writable)
 	require.NoError(t, err)
 	return handle, attributes.Inode
-}
-
-// revokeAndMark is revokeAllLeases, followed at once by what another node's edit does to inode.
-func revokeAndMark(t *testing.T, v *memvolume.Volume, inode uint64) {
-	revokeAllLeases(t, v)
-	record := readRecord(t, v, inode)
-	completeness.MarkAllWriters(record, &v.Volume)
-	var operation kv.Operation
-	meta.PutInode(&operation, record)
-	_, err := v.Client.Apply(t.Context(), &operation)
-	require.NoError(t, err)
 }
 
 func revokeAllLeases(t *testing.T, v *memvolume.Volume) {
@@ -115,10 +103,10 @@ func TestFenceFailsOnlyTheHandlesThatLostWrites(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		fs := startNode(t, v, nil)
 		saved, _ := createFile(t, fs, "saved")
-		unsaved, inode := createFile(t, fs, "unsaved")
+		unsaved, _ := createFile(t, fs, "unsaved")
 		require.NoError(t, saved.Write(ctx, 0, []byte("a"), vfs.WriteOptions{IsSynchronous: true}))
 		require.NoError(t, unsaved.Write(ctx, 0, []byte("a"), vfs.WriteOptions{}))
-		revokeAndMark(t, v, inode)
+		revokeAllLeases(t, v)
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, unsaved.Sync(ctx), kv.ErrFenced)
 		require.ErrorIs(t, unsaved.Write(ctx, 1, []byte("b"), vfs.WriteOptions{}), kv.ErrFenced)
@@ -215,7 +203,7 @@ func TestWritebackAfterAFenceIsAcceptedOnlyForRefilledPages(t *testing.T) {
 		require.NoError(t, old.Write(ctx, 4096, page, vfs.WriteOptions{IsSynchronous: true}))
 		_, err := old.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
-		revokeAndMark(t, v, inode)
+		revokeAllLeases(t, v)
 		time.Sleep(10 * time.Second)
 
 		fresh, err := fs.Open(ctx, inode, writable)

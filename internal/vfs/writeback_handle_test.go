@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -22,7 +21,6 @@ func TestWritebackThroughAFailedHandleSavesTheStoresOfAnother(t *testing.T) {
 		require.NoError(t, failed.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 		require.NoError(t, failed.Lock(ctx, meta.AdvisoryLock{Owner: 1, End: 1, IsFlock: true}, false))
 		revokeAllLeases(t, v)
-		deleteAdvisoryKeys(t, v)
 		time.Sleep(10 * time.Second)
 		require.Error(t, failed.Sync(ctx))
 
@@ -43,11 +41,11 @@ func TestWritebackThatAFenceRejectsMarksAClosedFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		fs, page := startNodeWithKernel(t, v, nil, cachelessKernel{}), make([]byte, 4096)
-		mapped, inode := createFile(t, fs, "log")
+		mapped, _ := createFile(t, fs, "log")
 		require.NoError(t, mapped.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 		_, err := mapped.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
-		for revokeAndMark(t, v, inode); fs.CheckHealth() == nil; {
+		for revokeAllLeases(t, v); fs.CheckHealth() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
 		require.Error(t, mapped.WritePages(ctx, 0, bytes.Repeat([]byte("s"), len(page))))
@@ -55,12 +53,4 @@ func TestWritebackThatAFenceRejectsMarksAClosedFile(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, renameLog(t, fs), vfs.ErrIncompleteFile)
 	})
-}
-
-// deleteAdvisoryKeys does what conflicting grants on another node do, so that no lock is taken back.
-func deleteAdvisoryKeys(t *testing.T, v *memvolume.Volume) {
-	var operation kv.Operation
-	operation.DeleteSpan(meta.ClassAdvisory.GetSpan())
-	_, err := v.Client.Apply(t.Context(), &operation)
-	require.NoError(t, err)
 }

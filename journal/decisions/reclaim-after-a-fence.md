@@ -1,4 +1,4 @@
-Status: built.
+Status: built in a5d2518d, with 59524188 and bca7d039, and removed again. It is not yet safe; see the last section.
 
 # The next incarnation takes back what nobody needed
 
@@ -51,3 +51,9 @@ Letting a call that has had no effect wait for the next incarnation would save t
 - All writable pages of a node that loses any advisory lock, because no request shows who has stored to them. That kills the users of a SQLite database in WAL mode.
 - All buffers of a node that loses a `flock` whose description is already closed, because nothing shows who has shared it.
 - With the file fence, a buffer whose blocks another node's write has needed.
+
+## Removal
+
+At d9044f4d, seed 878 of the simulation took an exclusive `flock` back after a conflicting grant. At bca7d039, two of 12,000 seeds gave a history that is not linearizable (9701 and 11045).
+`TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile` also still expected the old kill. The causes were not known when the feature was removed, so a fence again fails every unfinished descriptor of its node.
+Restore it by reverting the removal, with those seeds explained and at least 20,000 others passing.

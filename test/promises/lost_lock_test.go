@@ -27,23 +27,6 @@ func pauseLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
 }
 
 // fenceLockHolder is pauseLockHolder, and returns once node 0 has joined again.
-// fenceAndPassOnAllLocks is fenceLockHolder for the file "lock". Node 1 also takes and releases each other lock in the root directory.
-func fenceAndPassOnAllLocks(t *testing.T, cluster *harness.Cluster) {
-	pauseLockHolder(t, cluster, "lock")
-	entries, err := os.ReadDir(cluster.GetMount(1))
-	require.NoError(t, err)
-	for _, entry := range entries {
-		if entry.Type().IsRegular() {
-			competitor := testfs.OpenInProcess(t, cluster.GetMount(1, entry.Name()), unix.O_RDWR)
-			competitor.Run(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX | unix.LOCK_NB}) // Node 1 may hold it already.
-			competitor.Require(testfs.NewLockCall(unix.F_SETLK, unix.F_WRLCK, 0, 0))
-			competitor.Require(closeCall)
-		}
-	}
-	cluster.GetNode(0).Resume()
-	testfs.WaitForService(t, cluster.GetMount(0))
-}
-
 func fenceLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
 	pauseLockHolder(t, cluster, name)
 	cluster.GetNode(0).Resume()
@@ -56,7 +39,7 @@ func runWithEachLoss(t *testing.T, test func(t *testing.T, cluster *harness.Clus
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "flock", "perl", "setsid")
 	for name, loseLocks := range map[string]func(t *testing.T, cluster *harness.Cluster){
-		"fence": fenceAndPassOnAllLocks,
+		"fence": func(t *testing.T, cluster *harness.Cluster) { fenceLockHolder(t, cluster, "lock") },
 		"crash": func(_ *testing.T, cluster *harness.Cluster) { cluster.GetNode(0).Kill(); cluster.Up() },
 		"stop":  func(_ *testing.T, cluster *harness.Cluster) { cluster.GetNode(0).Terminate(); cluster.Up() },
 	} {

@@ -124,7 +124,6 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	require.Equal(t, map[string]string{"/unwritten": "writer-died", "/continued": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
 	testfs.RequireContent(t, b+"/saved", "buffered") // Only a file that has lost nothing may be unmarked.
 	testfs.RequireContent(t, b+"/continued", "buffered")
-	keepFromReclaim(t, b+"/unwritten", b+"/continued", b+"/source")
 
 	cluster.GetNode(0).Resume()
 	testfs.WaitForService(t, a)
@@ -152,7 +151,6 @@ func startClusterWithFencedWriters(t *testing.T, flagsByName map[string]int) (a,
 	cluster.GetNode(0).Pause()
 	for name := range flagsByName {
 		require.Equal(t, unix.EIO, unix.Rename(b+name, b+"/target"), "the rename that waits for the fence")
-		keepFromReclaim(t, b+name)
 	}
 	cluster.GetNode(0).Resume()
 	testfs.WaitForService(t, a)
@@ -199,7 +197,6 @@ func TestDatabaseRecoversFromALossInAFenceWithoutAnAccept(t *testing.T) {
 		}
 	}
 	requireRecovery()
-	keepFromReclaim(t, b+"/target", b+"/target-journal")
 	resumeUntilReleased(t, cluster, a)
 	requireRecovery()
 	testfs.RequireContent(t, a+"/table", "replayed")

@@ -25,13 +25,6 @@ func resumeUntilReleased(t *testing.T, cluster *harness.Cluster, mount string) {
 	}, 30*time.Second, 100*time.Millisecond)
 }
 
-// keepFromReclaim changes files of a paused node, which it then cannot take back after its fence.
-func keepFromReclaim(t *testing.T, paths ...string) {
-	for _, path := range paths {
-		require.NoError(t, os.Chmod(path, 0o640))
-	}
-}
-
 // ext4 reports a failed writeback that nobody has seen to the next fsync, through any descriptor, but not after a crash.
 func TestFirstSyncReportsAnUnseenLossWhileItsProcessRuns(t *testing.T) {
 	t.Parallel()
@@ -64,7 +57,6 @@ func TestFirstSyncReportsAnUnseenLossWhileItsProcessRuns(t *testing.T) {
 	require.ErrorIs(t, rewriter.Sync(), unix.EIO)
 	require.NoError(t, rewriter.Sync())
 
-	keepFromReclaim(t, b+"/resumed", b+"/local", b+"/seen")
 	resumeUntilReleased(t, cluster, a)
 	requireOneFailure(b + "/resumed")
 	requireOneFailure(a + "/local")

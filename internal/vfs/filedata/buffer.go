@@ -20,17 +20,13 @@ const DirtyMemoryShare = 8
 // OpenBuffer requires the inode's mutex and the exclusive lock.
 func (w *Writer) OpenBuffer(n *File) *writeback.Buffer {
 	if n.buffer == nil {
-		n.buffer = w.config.Storage.NewBuffer(n.inode.GetRecord(), w.newExtentSource(n))
+		n.buffer = w.config.Storage.NewBuffer(n.inode.GetRecord(), func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
+			return w.config.Reader.GetExtentBlock(ctx, n.contents, index)
+		})
 		n.buffer.CachedFile = n.contents.GetChunks()
 		n.bufferedSince.CompareAndSwap(0, int64(max(w.incarnation.Now(), 1)))
 	}
 	return n.buffer
-}
-
-func (w *Writer) newExtentSource(n *File) func(context.Context, uint64) (meta.ExtentBlock, error) {
-	return func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
-		return w.config.Reader.GetExtentBlock(ctx, n.contents, index)
-	}
 }
 
 // BufferWrite requires the inode's mutex and the exclusive lock.

@@ -136,10 +136,7 @@ func (w *Writer) Publish(n *File, release LockRelease, operation *kv.Operation) 
 			n.completeness.Confirm(receipt)
 		}
 	}
-	if err != nil && b != nil && !n.isModifying && w.incarnation.Lifetime.Err() != nil { // Suspend or Drop follows.
-		*b.Record = unprepared
-		return kv.ErrFenced
-	} else if err != nil && b != nil && !n.isModifying && n.MayRetain(err) {
+	if err != nil && b != nil && !n.isModifying && n.MayRetain(err) {
 		*b.Record = unprepared
 		return n.retention.Retain(n.inode.GetNumber(), err)
 	} else if err != nil && b != nil {
@@ -181,7 +178,6 @@ func (w *Writer) markRevokedWriters(n *File, record *meta.Inode) {
 
 // UpdateCompleteness is markRevokedWriters for a commit, which includes the buffer of n unless leavesBuffer. The receipt is for Confirm.
 func (w *Writer) UpdateCompleteness(n *File, record *meta.Inode, leavesBuffer bool) completeness.Receipt {
-	leavesBuffer = w.applyTransfer(n, record) || leavesBuffer
 	w.markRevokedWriters(n, record)
 	return n.completeness.Apply(record, w.incarnation.ID, leavesBuffer || n.appends.IsPending())
 }

@@ -126,9 +126,6 @@ type File struct {
 	// isModifying means that buffer holds only the change of the call that has the Mutex, which returns any failure itself.
 	isModifying bool
 	holes       holes.Set
-	// isSuspended is written under the Mutex. transfer is set only during the edit of Reclaim.
-	isSuspended atomic.Bool
-	transfer    *transfer
 }
 
 // Initialize precedes all other uses.

@@ -8,7 +8,6 @@
 package lockrange
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -81,23 +80,6 @@ func (t *Table) ListRanges(h *Holder) meta.AdvisoryLocks {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Clone(h.ranges)
-}
-
-// ListAllRanges returns the locks of all holders, in order of owner.
-func (t *Table) ListAllRanges() (ranges meta.AdvisoryLocks) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for owner, holders := range t.holders {
-		for _, h := range holders {
-			for _, held := range h.ranges {
-				if getLockOwner(held) == owner {
-					ranges = lock.AddRange(ranges, held)
-				}
-			}
-		}
-	}
-	slices.SortStableFunc(ranges, func(x, y meta.AdvisoryLock) int { return cmp.Compare(x.Owner, y.Owner) })
-	return ranges
 }
 
 // SetObserver precedes the first lock of h.

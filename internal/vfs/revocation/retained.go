@@ -1,5 +1,5 @@
-// Package revocation stores what follows from the end of an incarnation: the marks of its files, and the release of the pins and
-// areas that it has retained.
+// Package revocation stores what follows from the end of an incarnation: the marks of its files, and the release of the pins
+// that it has retained.
 //
 // Lock order: Retained.mutex is the only lock, and nothing is called under it.
 package revocation
@@ -35,30 +35,6 @@ type Retained struct {
 	incarnations []uint64
 	// losses must be stored before that release, after which other nodes take them for those of a crash.
 	losses []lostWriter
-	// areaOwners has the closed incarnations that have kept their areas.
-	areaOwners []uint64
-}
-
-// AddAreas follows the close of an incarnation that has kept its areas.
-func (r *Retained) AddAreas(id uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.areaOwners = append(r.areaOwners, id)
-}
-
-func (r *Retained) releaseAreas(ctx context.Context, s Session) error {
-	r.mutex.Lock()
-	owners := slices.Clone(r.areaOwners)
-	r.mutex.Unlock()
-	if len(owners) == 0 {
-		return nil
-	} else if err := membership.ReleaseAreas(ctx, s.Client, owners); err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.areaOwners = slices.DeleteFunc(r.areaOwners, func(id uint64) bool { return slices.Contains(owners, id) })
-	return nil
 }
 
 // lostWriter is an incarnation whose revocation has marked an inode.
@@ -127,9 +103,6 @@ func (r *Retained) listBefore(s Session) []uint64 {
 
 // ReleaseBefore releases the pins of the incarnations that preceded that of s, except those whose fence is still to come.
 func (r *Retained) ReleaseBefore(ctx context.Context, s Session) error {
-	if err := r.releaseAreas(ctx, s); err != nil {
-		return err
-	}
 	earlier := r.listBefore(s)
 	if len(earlier) == 0 {
 		return nil

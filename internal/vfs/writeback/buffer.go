@@ -395,7 +395,9 @@ func (b *Buffer) ReplaceCachedChunks() {
 
 // Close frees the buffer's memory and finishes its allocations, whether or not it was published.
 func (b *Buffer) Close() {
-	b.FinishRequests()
+	for len(b.requests) > 0 {
+		b.finishOldestRequest()
+	}
 	for _, chunk := range b.chunks {
 		b.setData(chunk, nil)
 		b.setPatch(chunk, 0, nil)

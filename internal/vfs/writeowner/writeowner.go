@@ -19,7 +19,7 @@ import (
 // anyOwner stands for several owners of one handle's writes.
 const anyOwner = 0
 
-// Table has the owner of each open handle that has been written through.
+// Table has the owner of each open handle that has been written through in one incarnation.
 type Table[H comparable] struct {
 	mutex    sync.Mutex
 	byHandle map[H]OwnedHandle[H]

@@ -15,8 +15,6 @@ import (
 type heldLock struct {
 	meta.AdvisoryLock
 	inode, incarnation uint64
-	// hasPassedOn means that a member was granted a conflicting lock, so no later incarnation may take this one back.
-	hasPassedOn bool
 }
 
 func (c *client) writeUnderLock(f *openFile) {
@@ -46,7 +44,7 @@ func (c *client) runUnderLock(f *openFile, action func() (keepsOpen bool)) bool 
 		return !f.hasFailed
 	}
 	if from.incarnationID == f.incarnation.Load() {
-		f.lock = &heldLock{AdvisoryLock: request, inode: f.inode, incarnation: from.incarnationID}
+		f.lock = &heldLock{request, f.inode, from.incarnationID}
 		c.addLock(f.lock)
 	}
 	keepsOpen := action()
@@ -54,11 +52,8 @@ func (c *client) runUnderLock(f *openFile, action func() (keepsOpen bool)) bool 
 		c.closeFile(f)
 		return false
 	}
-	held := f.lock
 	c.forgetLock(f)
-	if f.hasFailed = f.classify(f.handle.Unlock(request), callName("unlock")) == failed; !f.hasFailed && held != nil && held.hasPassedOn {
-		c.failf("advisory lock %+v was taken back after a conflicting grant", *held)
-	}
+	f.hasFailed = f.classify(f.handle.Unlock(request), callName("unlock")) == failed
 	return !f.hasFailed
 }
 
@@ -76,25 +71,11 @@ func (s *simulation) addLock(granted *heldLock) {
 	defer s.monitor.mutex.Unlock()
 	for _, held := range s.heldLocks {
 		if held.inode == granted.inode && held.IsFlock == granted.IsFlock && (held.IsExclusive || granted.IsExclusive) &&
-			held.Start <= granted.End && granted.Start <= held.End && s.isMember[granted.incarnation] {
-			if held.hasPassedOn = true; s.isMember[held.incarnation] {
-				s.failf("advisory lock %+v was granted while %+v is held", *granted, *held)
-			}
+			held.Start <= granted.End && granted.Start <= held.End && s.isMember[held.incarnation] && s.isMember[granted.incarnation] {
+			s.failf("advisory lock %+v was granted while %+v is held", *granted, *held)
 		}
 	}
 	s.heldLocks = append(s.heldLocks, granted)
-}
-
-// isLockLost reports whether held has ended with its incarnation, and the next one cannot have taken it back.
-func (s *simulation) isLockLost(held *heldLock) bool {
-	if !s.isRevoked(held.incarnation) {
-		return false
-	} else if len(s.store.List(keyPrefix+meta.ClassAdvisory.Key(held.inode))) == 0 {
-		return true
-	}
-	s.monitor.mutex.Lock()
-	defer s.monitor.mutex.Unlock()
-	return held.hasPassedOn
 }
 
 func (m *monitor) forgetLock(f *openFile) {

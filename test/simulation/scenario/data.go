@@ -114,7 +114,7 @@ func (c *client) writeBatch(f *openFile, kind model.FileKind) {
 	}
 	var writes, truncations []*model.FileOperation
 	var previous *model.FileOperation
-	isLockLost := f.lock != nil && c.isLockLost(f.lock)
+	isLockLost := f.lock != nil && c.isRevoked(f.lock.incarnation)
 	for remaining := random.Choose(c.random, 1, 1, 2, 3); remaining > 0 && !f.hasFailed; remaining-- {
 		write := c.newWrite(kind, c.drawOffset(), c.drawLength())
 		options := vfs.WriteOptions{IsAppend: kind == model.Append, IsSynchronous: c.random.DrawBool(0.1)}

@@ -129,8 +129,6 @@ func (k *kernel) InvalidateChildren(directory uint64) {
 
 func (*kernel) NoteLostLocks([]vfs.LostLock) {}
 
-func (*kernel) MayHaveLostLock(uint32) bool { return true }
-
 func (*kernel) WaitForCloses(context.Context, uint64) error { return nil }
 
 func (k *kernel) InvalidateChild(inode uint64) {

@@ -238,13 +238,22 @@ func killDaemons(daemons []*daemon) (err error) {
 	return err
 }
 
-// killAll kills every replica and node.
-func (c *cluster) killAll() error {
-	daemons := slices.Clone(c.replicas)
+// killAll sends SIGKILL to every replica and node, and waits for the replicas. A node's exit can need the store (E52).
+func (c *cluster) killAll() (waitForNodes func() error, err error) {
+	var nodes []*daemon
 	for _, n := range c.nodes {
-		daemons = append(daemons, n.daemon)
+		nodes = append(nodes, n.daemon)
 	}
-	return killDaemons(daemons)
+	for _, d := range slices.Concat(c.replicas, nodes) {
+		err = errors.Join(err, d.getProcess().Signal(syscall.SIGKILL))
+	}
+	waitForExits := func(daemons []*daemon) (err error) {
+		for _, d := range daemons {
+			err = errors.Join(err, d.kill())
+		}
+		return err
+	}
+	return func() error { return waitForExits(nodes) }, errors.Join(err, waitForExits(c.replicas))
 }
 
 // recoverAll starts the missing processes and waits until all serve.

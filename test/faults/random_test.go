@@ -90,7 +90,7 @@ func runRounds(c *cluster, s *schedule, seed uint64) {
 		s.injectFaults(r.injector, time.Now().Add(min(*roundFlag, *durationFlag)))
 		unsetHook()
 		if index%2 == 0 {
-			r.restartEverything(func() error { return nil })
+			r.restartEverything(nil)
 			s.counts[killEverything]++
 		}
 		r.requireCleanEnd(c.nodes[index%len(c.nodes)])
@@ -111,10 +111,14 @@ func runRounds(c *cluster, s *schedule, seed uint64) {
 
 const killEverything history.Action = "kill_everything"
 
-// restartEverything kills all replicas and nodes under load, calls whileDown, and starts them again.
+// restartEverything kills all replicas and nodes under load, and starts them again. whileDown, unless it is nil, runs when all have exited.
 func (r *round) restartEverything(whileDown func() error) {
 	require.NoError(r.t, r.injector.recordFault(killEverything, history.AllNodes, func() error {
-		return errors.Join(r.killAll(), whileDown(), r.recoverAll())
+		waitForNodes, err := r.killAll()
+		if whileDown == nil {
+			return errors.Join(err, r.recoverStore(), waitForNodes(), r.recoverAll())
+		}
+		return errors.Join(err, waitForNodes(), whileDown(), r.recoverAll())
 	}))
 }
 

@@ -49,6 +49,8 @@ type File struct {
 	handleCount int
 	hold        alloc.Hold
 	pinRevision txn.Revision
+	// deletedRevision is that of the latest pin whose deletion has been requested.
+	deletedRevision txn.Revision
 	// isLongOpen means that an earlier maintenance pass has seen the handles.
 	isLongOpen bool
 	// keeper owns hold and pinRevision.
@@ -121,6 +123,7 @@ func (n *File) releaseIfClosed() {
 	}
 	if n.releaseHold(); !n.pinRevision.IsZero() {
 		n.keeper.config.Transactions.DeferDeletion(meta.ClassPin.Key(n.inode.GetNumber(), n.keeper.incarnation.ID), n.pinRevision) // A later open may have pinned it again.
+		n.deletedRevision = n.pinRevision
 	}
 	n.pinRevision, n.isLongOpen = txn.Revision{}, false
 }
@@ -191,10 +194,11 @@ func (k *Keeper) commitPin(n *File, operation *kv.Operation) error {
 	return err
 }
 
+// notePin ignores a pin that an overlapping call has overwritten and deleted since. A later open must keep its hold.
 func (k *Keeper) notePin(n *File, revision txn.Revision) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if k.incarnation.Lifetime.Err() == nil {
+	if k.incarnation.Lifetime.Err() == nil && n.deletedRevision.Precedes(revision) {
 		n.releaseHold()
 		if n.keeper = k; n.pinRevision.Precedes(revision) {
 			n.pinRevision = revision

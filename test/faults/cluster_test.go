@@ -80,6 +80,8 @@ type cluster struct {
 
 	mutex   sync.Mutex
 	daemons []*daemon
+	// blockedExits has an error for each killAll after which a node has not exited without the store.
+	blockedExits []error
 }
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {

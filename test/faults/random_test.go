@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
+	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 var (
@@ -115,10 +116,15 @@ const killEverything history.Action = "kill_everything"
 func (r *round) restartEverything(whileDown func() error) {
 	require.NoError(r.t, r.injector.recordFault(killEverything, history.AllNodes, func() error {
 		waitForNodes, err := r.killAll()
-		if whileDown == nil {
-			return errors.Join(err, r.recoverStore(), waitForNodes(), r.recoverAll())
+		exitErr := waitForNodes()
+		if whileDown != nil {
+			return errors.Join(err, exitErr, whileDown(), r.recoverAll())
+		} else if exitErr != nil {
+			r.cluster.blockedExits = append(r.cluster.blockedExits, exitErr)
+			knownbug.ExpectRareViolations(r.t, "E52", "exit of node", 1, r.cluster.blockedExits)
+			err = errors.Join(err, r.recoverStore(), waitForNodes())
 		}
-		return errors.Join(err, waitForNodes(), whileDown(), r.recoverAll())
+		return errors.Join(err, r.recoverAll())
 	}))
 }
 

@@ -36,5 +36,9 @@ func TestRepairKeepsRetainedAreasAndWritesElsewhere(t *testing.T) {
 	require.Empty(t, report.Violations)
 	require.True(t, hasWrittenData)
 	require.Equal(t, expected, readRetainedAreas())
-	require.Len(t, meta.FindRetainedAreas(v.List(meta.ClassAreaOwner.Key()), v.List(meta.ClassRetention.Key())), int(retainedCount))
+	// The node that has written the sample had the same id, and may have left an area of its own.
+	ownerByArea := meta.FindRetainedAreas(v.List(meta.ClassAreaOwner.Key()), v.List(meta.ClassRetention.Key()))
+	for area := range retainedCount {
+		require.EqualValues(t, retainer, ownerByArea[area], "area %d", area)
+	}
 }

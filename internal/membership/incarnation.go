@@ -91,6 +91,7 @@ type Incarnation struct {
 	silences atomic.Pointer[[]kv.Pair]
 	// reconnectDeadline is the boot time until which other members may be recovering from an outage that this one has had too.
 	reconnectDeadline atomic.Int64
+	lastAlive         atomic.Pointer[aliveMember]
 
 	logSequences logSequences
 }

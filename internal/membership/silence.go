@@ -39,10 +39,33 @@ func (i *Incarnation) CheckBlocker(ctx context.Context, id uint64) (isSilent boo
 // ReadIsResponsive reports whether a member has its lease, and may still answer from its caches.
 func (i *Incarnation) ReadIsResponsive(ctx context.Context, id uint64) (bool, error) {
 	if i.Now() < max(i.startedAt, time.Duration(i.reconnectDeadline.Load()))+leaseTTL { // No peer may have seen its silence yet.
-		return ReadIsAlive(ctx, i.Client, id)
+		return i.readIsAliveOnce(ctx, id)
 	}
+	return i.readHasLeaseAndCaches(ctx, id)
+}
+
+func (i *Incarnation) readHasLeaseAndCaches(ctx context.Context, id uint64) (bool, error) {
 	snapshot, err := i.Client.Read(ctx, kv.Get(meta.ClassAlive.Key(id)), kv.Get(meta.ClassSilence.Key(id)))
 	return err == nil && snapshot.Results[0].GetFirst().Exists() && !meta.IsSilenceConfirmed(snapshot.Results[1].GetFirst()), err
+}
+
+// readIsAliveOnce is ReadIsAlive, except that it reads the age of the same lease once in a HeartbeatInterval.
+func (i *Incarnation) readIsAliveOnce(ctx context.Context, id uint64) (bool, error) {
+	if last := i.lastAlive.Load(); last != nil && last.id == id && i.Now() < last.readAt+HeartbeatInterval {
+		return i.readHasLeaseAndCaches(ctx, id)
+	}
+	readAt := i.Now()
+	isAlive, err := ReadIsAlive(ctx, i.Client, id)
+	if isAlive {
+		i.lastAlive.Store(&aliveMember{id, readAt})
+	}
+	return isAlive, err
+}
+
+// aliveMember had a fresh lease at the boot time readAt.
+type aliveMember struct {
+	id     uint64
+	readAt time.Duration
 }
 
 // ListSilentMembers returns the members whose silence the last heartbeat has found confirmed.

@@ -24,10 +24,13 @@ func (r *Reader) ListUsedNodes(device uint64, includesMounts bool) map[uint64]bo
 	return nodes
 }
 
-// readNodeID returns 0 unless path leads to a file on device.
+// readNodeID returns 0 unless path leads to a file on device whose attributes the kernel has received.
 func readNodeID(path string, device uint64) uint64 {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != device {
+		return 0
+	} else if status.Ctime == (unix.StatxTimestamp{}) {
+		// The root has had no attributes yet, so nothing is cached. An invalidation would make the kernel discard the running GETATTRs, and refuse their callers by mode 0.
 		return 0
 	}
 	// fuse_encode_fh stores both halves of the node id first.

@@ -122,3 +122,7 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 - One of 12,000 further seeds made no progress for 2 minutes (E53; seed 11777 at 57f357df).
 - In one run of `TestExtendedCallsUnderRandomFaults`, a node that was killed with all replicas did not exit for 90 s, and then did with the store's return (E52). Its watchdog was holding writes for their marks,
   so a thread of the node was presumably behind one. The first change of the test only restarted the store earlier. A review found that this dropped the assertion, which is now an expected rare failure.
+  A second run blocked two nodes, and showed that the store alone does not free them: the mark also needs a live node, while the dead ones are still members.
+- `TestRandomFaults` got `EACCES` for the root of a new mount during a lost quorum. The watchdog had dropped the root's ACL, so the kernel discarded the first GETATTRs and used mode 0.
+  A script with a blocked reply and a 3.5 s pause showed that before the fix, and not after it. There is no Go test.
+- `TestMixedCallsUnderRandomFaults` once got "the file is incomplete" for a page of a shared log, 3 s after the fence of a node that had it open with `O_APPEND` and no failed write (E55). That was not traced.

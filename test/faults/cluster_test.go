@@ -240,7 +240,7 @@ func killDaemons(daemons []*daemon) (err error) {
 	return err
 }
 
-// killAll sends SIGKILL to every replica and node, and waits for the replicas. A node's exit can need the store (E52).
+// killAll sends SIGKILL to every replica and node, and waits for the replicas. A node's exit can need the store and another node (E52).
 func (c *cluster) killAll() (waitForNodes func() error, err error) {
 	var nodes []*daemon
 	for _, n := range c.nodes {

@@ -122,9 +122,8 @@ func (r *round) restartEverything(whileDown func() error) {
 		} else if exitErr != nil {
 			r.cluster.blockedExits = append(r.cluster.blockedExits, exitErr)
 			knownbug.ExpectRareViolations(r.t, "E52", "exit of node", 1, r.cluster.blockedExits)
-			err = errors.Join(err, r.recoverStore(), waitForNodes())
 		}
-		return errors.Join(err, r.recoverAll())
+		return errors.Join(err, r.recoverAll()) // It waits for the exit of a blocked node, and for its restart.
 	}))
 }
 

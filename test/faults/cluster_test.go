@@ -82,6 +82,8 @@ type cluster struct {
 	daemons []*daemon
 	// blockedExits has an error for each killAll after which a node has not exited without the store.
 	blockedExits []error
+	// falseLossReports has an error for each sync that has failed on a healthy node, although no write had failed.
+	falseLossReports []error
 }
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {

@@ -120,8 +120,8 @@ func (r *round) restartEverything(whileDown func() error) {
 		if whileDown != nil {
 			return errors.Join(err, exitErr, whileDown(), r.recoverAll())
 		} else if exitErr != nil {
-			r.cluster.blockedExits = append(r.cluster.blockedExits, exitErr)
-			knownbug.ExpectRareViolations(r.t, "E52", "exit of node", 1, r.cluster.blockedExits)
+			r.blockedExits = append(r.blockedExits, exitErr)
+			knownbug.ExpectRareViolations(r.t, "E52", "exit of node", 1, r.blockedExits)
 		}
 		return errors.Join(err, r.recoverAll()) // It waits for the exit of a blocked node, and for its restart.
 	}))

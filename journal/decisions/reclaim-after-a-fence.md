@@ -57,3 +57,9 @@ Letting a call that has had no effect wait for the next incarnation would save t
 At d9044f4d, seed 878 of the simulation took an exclusive `flock` back after a conflicting grant. At bca7d039, two of 12,000 seeds gave a history that is not linearizable (9701 and 11045).
 `TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile` also still expected the old kill. The causes were not known when the feature was removed, so a fence again fails every unfinished descriptor of its node.
 Restore it by reverting the removal, with those seeds explained and at least 20,000 others passing.
+
+Both histories were traced afterwards, and need the reclaim. A store dirties a mapped page, the lease is revoked, and another node reads the old page after the fence. The new incarnation then takes
+the page back, and `msync` succeeds. Seed 1671 of that commit also needs it: a buffer is taken back on a full volume, and its flush waits for blocks without end.
+
+Three other seeds do not need it, and show faults of the simulation's checks. In 899, a node that cannot save a mapped page on a full volume is evicted by a recall, as documented. In 7816, the verifier takes the `ENOSPC` of
+such a node for a mark. In 6546, a truncation times out behind a hung disk, and its error is taken for a skipped notification. Those checks are unchanged, so about one seed in 5,000 can fail after a change of the source.

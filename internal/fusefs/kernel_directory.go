@@ -2,10 +2,7 @@ package fusefs
 
 import (
 	"context"
-	"path"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 // refreshDirectory is RefreshAttributes for each node id of a directory.
@@ -23,7 +20,7 @@ func (s *Server) refreshDirectoryNode(ctx context.Context, node, inode uint64) (
 		}
 		names, _ := s.directories.AppendReversedPath(nil, node)
 		slices.Reverse(names)
-		return unix.Open(path.Join(s.mountPoint, path.Join(names...)), unix.O_PATH|unix.O_NOFOLLOW, 0)
+		return mountPath{s.mountPoint, names}.openDirectory(func() {})
 	})
 	defer release()
 	if directoryPath == "" {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,8 +32,9 @@ const (
 	moveAttemptCount = 20
 	// removalAttemptCount applies to a call that often holds such a lock: a rename, a removal, or another change that needs no "..".
 	removalAttemptCount = 3
-	moveLookupTimeout   = 50 * time.Millisecond
-	maxDrainTime        = 250 * time.Millisecond
+	// moveLookupTimeout applies to each component of a path, so that it does not limit the depth.
+	moveLookupTimeout = 50 * time.Millisecond
+	maxDrainTime      = 250 * time.Millisecond
 )
 
 var errUnreachable = errors.New("this process cannot resolve the path of the directory")
@@ -46,8 +46,11 @@ type dentryMove struct {
 	offered atomic.Pointer[nodeid.Entry]
 	// finishLogged is the result of moveLog.startMove for the first offer.
 	finishLogged atomic.Pointer[func()]
-	// isAbandoned can be nil. Once it is closed, node is not offered.
-	isAbandoned <-chan struct{}
+	// componentTimeout, unless it is 0, ends the wait for the lookup of any one component with context.DeadlineExceeded.
+	componentTimeout time.Duration
+	// isAbandonable means that node is not offered after the end of the wait, at which lookUpForMove closes isAbandoned.
+	isAbandonable bool
+	isAbandoned   <-chan struct{}
 }
 
 // runningChanges has the monotonic start time of each request in runChange. Its mutex is a leaf.
@@ -117,10 +120,9 @@ func (o *operations) tryRenameDentry(ctx context.Context, thread uint32, node ui
 		readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
 		return
 	}
-	if parentPath, err := o.findDirectoryPath(ctx, attributes.Parent); err == nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout)
-		defer cancel()
-		_ = o.lookUpForMove(ctx, &dentryMove{node: node, inode: attributes.Inode}, path.Join(o.server.mountPoint, parentPath, attributes.Name))
+	if _, names, err := o.readPathComponents(ctx, attributes.Parent); err == nil {
+		move := &dentryMove{node: node, inode: attributes.Inode, componentTimeout: moveLookupTimeout}
+		_ = o.lookUpForMove(context.WithoutCancel(ctx), move, mountPath{o.server.mountPoint, names}, attributes.Name)
 	}
 }
 
@@ -180,17 +182,18 @@ func (o *operations) tryMoveDentry(ctx context.Context, node, inode uint64, drai
 	if err != nil || !o.hasOldParent(node, &attributes) {
 		return err == nil, err
 	}
-	parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
+	_, names, err := o.readPathComponents(ctx, attributes.Parent)
 	if err == nil {
 		o.server.drainCalls(drainTime, o.server.directories.GetParent(node), attributes.Parent)
-		lookups, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout+2*drainTime)
-		defer cancel()
-		err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, attributes.Name))
-		if errors.Is(err, unix.EEXIST) {
-			err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, getSubstituteName(node)))
+		lookUpName := func(name string) error {
+			move := &dentryMove{node: node, inode: inode, componentTimeout: moveLookupTimeout + 2*drainTime}
+			return o.lookUpForMove(context.WithoutCancel(ctx), move, mountPath{o.server.mountPoint, names}, name)
+		}
+		if err = lookUpName(attributes.Name); errors.Is(err, unix.EEXIST) {
+			err = lookUpName(getSubstituteName(node))
 		}
 	}
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENAMETOOLONG) {
+	if errors.Is(err, fs.ErrPermission) {
 		return false, errUnreachable
 	}
 	return err == nil, nil
@@ -208,8 +211,19 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 	time.Sleep(drainTime)
 }
 
-// lookUpForMove returns EEXIST if newPath has led to another node id.
-func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, newPath string) error {
+// lookUpForMove returns EEXIST if name in parentPath has led to another node id.
+func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, parentPath mountPath, name string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	noteProgress := func() {}
+	if move.componentTimeout > 0 {
+		timer := time.AfterFunc(move.componentTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer timer.Stop()
+		noteProgress = func() { timer.Reset(move.componentTimeout) }
+	}
+	if move.isAbandonable {
+		move.isAbandoned = ctx.Done()
+	}
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
 		o.dentryMoves.Set(thread, move)
@@ -219,31 +233,17 @@ func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, newPat
 				(*finish)()
 			}
 		}()
-		_, err := statPath(newPath, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
+		err := parentPath.lookUpChild(name, noteProgress)
 		if entry := move.offered.Load(); err == nil && entry != nil {
 			o.server.directories.NoteMove(move.node, *entry)
 			return nil
 		}
 		return cmp.Or[error](err, unix.EEXIST)
 	})
-	exit()
-	return err
-}
-
-// findDirectoryPath returns a path from the root, which concurrent renames can make wrong.
-func (o *operations) findDirectoryPath(ctx context.Context, inode uint64) (relativePath string, _ error) {
-	for inode != fuse.FUSE_ROOT_ID {
-		attributes, err := o.fs.GetAttributes(ctx, inode)
-		if err != nil {
-			return "", err
-		} else if attributes.Links == 0 {
-			return "", syscall.ENOENT
-		} else if len(relativePath) > unix.PathMax {
-			return "", syscall.ENAMETOOLONG
-		}
-		inode, relativePath = attributes.Parent, path.Join(attributes.Name, relativePath)
+	if exit(); errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
 	}
-	return relativePath, nil
+	return err
 }
 
 // tryOfferMovedNode answers a LOOKUP if it is the last one of moveDentry.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -96,22 +94,6 @@ func (o *operations) moveAllDentries(ctx context.Context, directory uint64) erro
 	return nil
 }
 
-// listPathComponents returns the ancestors of a directory below the root, the farthest first, and then the directory.
-func (o *operations) listPathComponents(ctx context.Context, directory vfs.Attributes) ([]vfs.Attributes, error) {
-	components := []vfs.Attributes{directory}
-	for directory.Parent != fuse.FUSE_ROOT_ID {
-		var err error
-		if directory, err = o.fs.GetNeededAttributes(ctx, directory.Parent, func() bool { return false }); err != nil {
-			return nil, err
-		} else if directory.Links == 0 || len(components) > unix.PathMax/2 {
-			return nil, unix.ENOENT
-		}
-		components = append(components, directory)
-	}
-	slices.Reverse(components)
-	return components, nil
-}
-
 // runWithUncoveredRoot gives task a path of the root, if possible without the mounts that can cover a part of it.
 func (o *operations) runWithUncoveredRoot(task func(root string) error) error {
 	if clone, err := o.server.device.OpenMountReference(true); err == nil {
@@ -130,12 +112,12 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	if err != nil || !o.needsMove(node, &attributes) {
 		return nil //nolint:nilerr // The directory is removed or corrupt, or the next incarnation follows it.
 	}
-	components, err := o.listPathComponents(ctx, attributes)
+	ancestors, names, err := o.readPathComponents(ctx, attributes.Parent)
 	if err != nil {
 		return err
 	}
 	parents := []uint64{o.server.directories.GetParent(node), attributes.Parent}
-	for _, ancestor := range components[:len(components)-1] {
+	for _, ancestor := range ancestors {
 		if staleNode := o.findStaleNode(&ancestor); staleNode != 0 {
 			parents = append(parents, o.server.directories.GetParent(staleNode), ancestor.Parent)
 		}
@@ -145,9 +127,9 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 		return err
 	}
 	defer o.followingRename.Unlock()
-	return o.runWithUncoveredRoot(func(parentPath string) error {
-		for _, component := range components {
-			movedNode := node
+	return o.runWithUncoveredRoot(func(root string) error {
+		for index, component := range append(ancestors, attributes) {
+			parentPath, movedNode := mountPath{root, names[:index]}, node
 			if component.Inode != directory {
 				movedNode = o.findStaleNode(&component)
 			}
@@ -156,20 +138,19 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 			} else if err := o.moveToName(ctx, parentPath, movedNode, &component); err != nil {
 				return err
 			}
-			parentPath = path.Join(parentPath, component.Name)
 		}
 		return nil
 	})
 }
 
 // moveToName does nothing if node is 0.
-func (o *operations) moveToName(ctx context.Context, parentPath string, node uint64, directory *vfs.Attributes) error {
+func (o *operations) moveToName(ctx context.Context, parentPath mountPath, node uint64, directory *vfs.Attributes) error {
 	if !o.needsMove(node, directory) {
 		return nil
 	}
-	err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, path.Join(parentPath, directory.Name))
+	err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, parentPath, directory.Name)
 	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, directory) {
-		return o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, path.Join(parentPath, getSubstituteName(node)))
+		return o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, parentPath, getSubstituteName(node))
 	}
 	return err
 }
@@ -179,10 +160,10 @@ func isBusyLookup(err error) bool { return errors.Is(err, unix.ESTALE) || errors
 
 // vacateName moves another directory's dentry from the name of directory to a substitute name beside it, as after an exchange. The lookup
 // of that name would detach the mounts below it. Its own broadcast then replaces the substitute name.
-func (o *operations) vacateName(ctx context.Context, parentPath string, directory *vfs.Attributes) error {
+func (o *operations) vacateName(ctx context.Context, parentPath mountPath, directory *vfs.Attributes) error {
 	for _, parent := range append(o.server.directories.ListAliases(directory.Parent), directory.Parent) {
 		if node, inode := o.findStaleOccupant(ctx, nodeid.Entry{Parent: parent, Name: directory.Name}, directory.Inode); node != 0 {
-			if err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node))); !errors.Is(err, unix.ENOENT) && err != nil {
+			if err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, parentPath, getSubstituteName(node)); !errors.Is(err, unix.ENOENT) && err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -93,12 +92,12 @@ func (o *operations) repairAfterLookup(ctx context.Context, thread uint32, direc
 
 // rehashDentry looks directory up under its name, which makes d_splice_alias hash its dentry.
 func (o *operations) rehashDentry(ctx context.Context, directory uint64) error {
-	relativePath, err := o.findDirectoryPath(ctx, directory)
-	if err != nil {
+	_, names, err := o.readPathComponents(ctx, directory)
+	if err != nil || len(names) == 0 {
 		return errUnreachable
 	}
 	return o.runWithUncoveredRoot(func(root string) error {
-		return o.lookUpForMove(ctx, &dentryMove{inode: directory}, path.Join(root, relativePath))
+		return o.lookUpForMove(ctx, &dentryMove{inode: directory}, mountPath{root, names[:len(names)-1]}, names[len(names)-1])
 	})
 }
 
@@ -112,17 +111,15 @@ func (o *operations) tryMoveDuringLookup(ctx context.Context, thread uint32, den
 	if call, isKnown := o.server.proc.ReadCall(ctx, thread); isKnown && (call.IsRemoval() || call.MayCreate() || call.IsLink()) {
 		attemptCount = removalAttemptCount
 	}
-	parentPath, err := o.findDirectoryPath(ctx, directory.Parent)
+	_, names, err := o.readPathComponents(ctx, directory.Parent)
 	if err != nil {
 		return
 	}
 	for drainTime := time.Duration(0); attemptCount > 0 && ctx.Err() == nil && o.needsMove(node, directory); attemptCount-- {
 		o.server.drainCalls(drainTime, o.server.directories.GetParent(node), directory.Parent)
 		err := o.runWithUncoveredRoot(func(root string) error {
-			lookups, cancel := context.WithTimeout(ctx, moveLookupTimeout+2*drainTime)
-			defer cancel()
-			move := &dentryMove{node: node, inode: directory.Inode, isAbandoned: lookups.Done()}
-			return o.lookUpForMove(lookups, move, path.Join(root, parentPath, getSubstituteName(node)))
+			move := &dentryMove{node: node, inode: directory.Inode, componentTimeout: moveLookupTimeout + 2*drainTime, isAbandonable: true}
+			return o.lookUpForMove(ctx, move, mountPath{root, names}, getSubstituteName(node))
 		})
 		if err == nil && o.server.directories.GetEntry(node).Parent == dentry.Parent {
 			o.server.directories.NoteMove(node, dentry)

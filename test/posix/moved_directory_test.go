@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -138,10 +139,13 @@ func TestParentThatTheNodeCannotCorrectIsRefused(t *testing.T) {
 		require.NoError(t, errors.Join(unix.Rmdir(a+"/p/d"), statAt(inner, "../name")))
 	})
 
-	suite.Run("moved to a path above PATH_MAX", func(t *testing.T, a, b string) {
-		inner := openInner(t, a)
-		testfs.RunScript(t, b, `touch p/d/file; ln -s ../name p/d/link
-			name=$(printf %0250d 0); for i in {1..20}; do mkdir $name; cd $name; done; mv "$0/p/d" .`)
+	t.Run("another mount covers the mount point", func(t *testing.T) {
+		testfs.SkipUnlessRoot(t)
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{skipRenameBroadcasts(t)}})
+		inner := openInner(t, cluster.GetMount(0))
+		require.NoError(t, unix.Mount("tmpfs", cluster.GetMount(0), "tmpfs", 0, ""))
+		defer func() { require.NoError(t, unix.Unmount(cluster.GetMount(0), unix.MNT_DETACH)) }()
+		testfs.RunScript(t, cluster.GetMount(1), `touch p/d/file; ln -s ../name p/d/link; mv p/d .`)
 		require.NoError(t, statAt(inner, "file"))
 		require.ErrorIs(t, statAt(inner, "../name"), unix.ESTALE)
 		require.ErrorIs(t, statAt(inner, "link"), unix.ESTALE)

@@ -4,6 +4,7 @@
 package nodeid
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -33,9 +34,6 @@ const ambiguousInode = aliasBit
 
 // InodeDirectory is the node id of a synthetic directory.
 const InodeDirectory = aliasBit | MovedBit
-
-// maxDepth ends a walk through entries that form a cycle.
-const maxDepth = 2048
 
 // directoryNode is a directory that the kernel knows under one name.
 type directoryNode struct {
@@ -250,6 +248,20 @@ func (d *Directories) FindRenamed(entry Entry, inode uint64, startTime time.Dura
 	return id
 }
 
+// walkToRoot requires the mutex, and yields the node of id and those of its ancestors, the nearest first. It ends at the root, at
+// an unknown id, or in a cycle of entries, which Brent's algorithm finds after fewer than three steps for each distinct node.
+func (d *Directories) walkToRoot(id uint64) iter.Seq[*directoryNode] {
+	return func(yield func(*directoryNode) bool) {
+		var checkpoint *directoryNode
+		for node, count := d.byID[id], 1; node != nil && node != checkpoint && yield(node); count++ {
+			if count&(count-1) == 0 {
+				checkpoint = node
+			}
+			node = d.byID[node.entry.Parent&^MovedBit]
+		}
+	}
+}
+
 // Ancestor is a directory above a dentry. Parent is the inode under which the kernel has it.
 type Ancestor struct{ Node, Inode, Parent uint64 }
 
@@ -258,12 +270,10 @@ type Ancestor struct{ Node, Inode, Parent uint64 }
 func (d *Directories) ListAncestors(id uint64) (ancestors []Ancestor) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for node, depth := d.byID[id], 0; node != nil && depth < maxDepth; depth++ {
-		parent := d.byID[node.entry.Parent&^MovedBit]
-		if parent != nil && depth > 0 {
+	for node := range d.walkToRoot(id) {
+		if parent := d.byID[node.entry.Parent&^MovedBit]; parent != nil && node.id != id {
 			ancestors = append(ancestors, Ancestor{node.id, node.inode, parent.inode})
 		}
-		node = parent
 	}
 	return ancestors
 }
@@ -355,12 +365,11 @@ func (d *Directories) ListAllInodes() []uint64 {
 func (d *Directories) AppendReversedPath(names []string, id uint64) (_ []string, isKnown bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for id != fuse.FUSE_ROOT_ID {
-		node := d.byID[id]
-		if node == nil || len(names) > maxDepth {
-			return nil, false
-		}
+	for node := range d.walkToRoot(id) {
 		names, id = append(names, node.entry.Name), node.entry.Parent&^MovedBit
+	}
+	if id != fuse.FUSE_ROOT_ID {
+		return nil, false
 	}
 	return names, true
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/test/harness"
@@ -102,7 +103,8 @@ func (r *round) listArguments(subcommand string, n *node) []string {
 func (r *round) finish(auditor *node) []check.Violation {
 	require.NoError(r.t, r.recoverAll())
 	for _, recorder := range r.recorders {
-		require.True(r.t, recorder.getProcess().IsAlive(), "%s holds no lock, but has ended", recorder.name)
+		require.True(r.t, recorder.getProcess().IsAlive(), "%s holds no lock, but has ended; its log is empty after SIGKILL, and ends with %q",
+			recorder.name, recorder.getProcess().ReadLogTail(3))
 		require.NoError(r.t, recorder.getProcess().Signal(syscall.SIGTERM))
 	}
 	deadline := time.Now().Add(waitTimeout)
@@ -140,7 +142,7 @@ func (r *round) requireCleanEnd(auditor *node) {
 			knownbug.ExpectRareViolations(r.t, "E55", "mixed write failed", 1, r.falseLossReports)
 			continue
 		}
-		r.t.Errorf("%s: %v", r.name, violation)
+		assert.Fail(r.t, fmt.Sprintf("%s: %v", r.name, violation))
 	}
 	require.NoError(r.t, r.checkDiskTrace())
 	if r.t.Failed() {

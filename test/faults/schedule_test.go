@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/leasefs/leasefs/test/history"
 )
 
@@ -133,7 +135,7 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 		defer s.mutex.Unlock()
 		s.counts[kind.name]++
 	} else if !errors.Is(err, errNotInjected) {
-		in.t.Errorf("fault %s on node %d: %v", kind.name, nodeIndex, err)
+		assert.NoError(in.t, err, "fault %s on node %d", kind.name, nodeIndex)
 	}
 }
 

@@ -31,6 +31,8 @@ type result struct {
 	output string
 	// err is nil if the test passed, or was skipped as skips.txt allows.
 	err error
+	// firstFailure is repeated at the end of the summary, for a reader who sees only the last lines.
+	firstFailure string
 }
 
 // readAllowedSkips returns a pattern for each line of the file. It must match the start of "PACKAGE TEST: MESSAGE".
@@ -94,6 +96,7 @@ func (s *report) addResult(r result) {
 		fmt.Fprint(s.output, shortenOutput(r.output))
 	}
 	if r.err != nil {
+		r.firstFailure = findFirstFailure(r.output)
 		fmt.Fprintln(s.output, r.describeFailure())
 	}
 	r.output = ""
@@ -125,7 +128,7 @@ func (s *report) printSummary(duration time.Duration) error {
 			slowestTests = append(slowestTests, fmt.Sprintf("%4.0f s %4.1f cores  %s", r.cost.seconds, r.cost.cores, r.testID))
 		}
 		if r.err != nil {
-			failures = append(failures, r.describeFailure())
+			failures = append(failures, strings.TrimSpace(r.describeFailure()+"\n    "+r.firstFailure))
 		}
 	}
 	s.printSection("Expected failures", slices.Compact(slices.Sorted(slices.Values(s.expectedFailures))))

@@ -14,6 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -60,10 +62,12 @@ var restartedCalls sparse.Map[uint32, *restartedCall]
 
 // callControl implements kernelcall.Control for one request. Only the goroutine of its handler may use it.
 type callControl struct {
-	fs     *vfs.FileSystem
-	proc   *procinfo.Reader
-	thread uint32
-	inode  uint64
+	fs   *vfs.FileSystem
+	proc *procinfo.Reader
+	// watchdog is nil in tests.
+	watchdog *watchdog.Watchdog
+	thread   uint32
+	inode    uint64
 	// isRequestPending reports false once the kernel may have ended the request without its handler's reply.
 	isRequestPending func() bool
 	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
@@ -75,7 +79,7 @@ type callControl struct {
 
 func (o *operations) newCallControl(ctx context.Context, header *fuse.InHeader) *callControl {
 	isPending := func() bool { return ctx.Err() == nil && !o.server.device.HasEnded() }
-	return &callControl{fs: o.fs, proc: o.server.proc, thread: header.Pid, inode: header.NodeId, isRequestPending: isPending}
+	return &callControl{fs: o.fs, proc: o.server.proc, watchdog: o.server.watchdog, thread: header.Pid, inode: header.NodeId, isRequestPending: isPending}
 }
 
 // takeRestart reports whether the request repeats one whose TryRestartAfter has seen a successful outcome.
@@ -122,10 +126,12 @@ func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 	stopped := calltrace.Call{
 		Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit, SurvivesTracer: restarts || call.IsWrite(), IsWaiting: isWaiting,
 	}
-	err := calltrace.Stop(stopped, func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
+	err := c.watchdog.StopCall(stopped, func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
 	if err != nil {
 		slog.Debug("cannot stop a caller", "inode", c.inode, "error", err)
 		c.outcomes = nil
+	} else {
+		hook.Pause(hook.AfterCallerAttach)
 	}
 	return err == nil
 }

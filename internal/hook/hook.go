@@ -22,6 +22,7 @@ const (
 	BeforeCommit          Name = "before-commit"
 	BeforeDiskRead        Name = "before-disk-read"
 	BeforeReply           Name = "before-reply"
+	AfterCallerAttach     Name = "after-caller-attach"
 	BeforeHolderSearch    Name = "before-holder-search"
 	BeforeCachingReply    Name = "before-caching-reply"
 	BeforeEarlyReadReply  Name = "before-early-read-reply"

@@ -3,7 +3,8 @@
 // FUSE cannot do that: fuse_dev_do_write rejects the restart codes, and no request follows the reply to a SETATTR.
 // The package uses ptrace(2), which needs the same permission as reading /proc/TID/syscall.
 //
-// If this process dies, the thread gets EIO once it has stopped. Before that, it is killed, unless the call has SurvivesTracer.
+// If the tracer dies, the thread gets EIO once it has stopped. Before that, it is killed, unless the call has SurvivesTracer. With a
+// Delegate, the tracer is another process, and the death of this one gives EIO at any time.
 //
 // Each Stop has a thread of its own, and the package has no locks.
 package calltrace
@@ -58,41 +59,46 @@ type Call struct {
 // Stop returns nil if the thread will stop as it leaves call. decide then runs in the background, with a context that ends
 // if the thread is killed. Stop fails, and changes no register, if another process traces the thread or the call has returned.
 func Stop(call Call, decide func(context.Context) Action) error {
-	if call.Is32Bit && !supports32BitCalls {
-		return fmt.Errorf("thread %d runs a 32-bit program", call.Thread)
-	} else if !call.IsWaiting() {
-		return errReturned
-	}
 	attached := make(chan error)
-	stoppedCount.Add(1)
-	go func() {
-		defer stoppedCount.Add(-1)
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		thread, options := int(call.Thread), uintptr(unix.PTRACE_O_EXITKILL)
-		if call.SurvivesTracer {
-			options = 0
-		}
-		if err := runPtrace(unix.PTRACE_SEIZE, thread, options); err != nil {
-			attached <- fmt.Errorf("trace thread %d: %w", thread, err)
-			return
-		}
-		err := unix.PtraceInterrupt(thread)
-		if err == nil && !call.IsWaiting() { // Otherwise the next stop is at the end of this call.
-			err = errReturned
-		}
-		if attached <- err; err == nil {
-			err = runStop(call, decide)
-		}
-		// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.
-		for err != nil && !errors.Is(err, errExited) {
-			var signal unix.Signal
-			if signal, err = waitForThread(thread, 0); err == nil {
-				err = runPtrace(unix.PTRACE_DETACH, thread, uintptr(signal))
-			}
-		}
-	}()
+	go traceCall(call, decide, func(err error) { attached <- err })
 	return <-attached
+}
+
+// traceCall passes the result of Stop to noteAttach, and returns when the thread is no longer a tracee.
+func traceCall(call Call, decide func(context.Context) Action, noteAttach func(error)) {
+	stoppedCount.Add(1)
+	defer stoppedCount.Add(-1)
+	if call.Is32Bit && !supports32BitCalls {
+		noteAttach(fmt.Errorf("thread %d runs a 32-bit program", call.Thread))
+		return
+	} else if !call.IsWaiting() {
+		noteAttach(errReturned)
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, options := int(call.Thread), uintptr(unix.PTRACE_O_EXITKILL)
+	if call.SurvivesTracer {
+		options = 0
+	}
+	if err := runPtrace(unix.PTRACE_SEIZE, thread, options); err != nil {
+		noteAttach(fmt.Errorf("trace thread %d: %w", thread, err))
+		return
+	}
+	err := unix.PtraceInterrupt(thread)
+	if err == nil && !call.IsWaiting() { // Otherwise the next stop is at the end of this call.
+		err = errReturned
+	}
+	if noteAttach(err); err == nil {
+		err = runStop(call, decide)
+	}
+	// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.
+	for err != nil && !errors.Is(err, errExited) {
+		var signal unix.Signal
+		if signal, err = waitForThread(thread, 0); err == nil {
+			err = runPtrace(unix.PTRACE_DETACH, thread, uintptr(signal))
+		}
+	}
 }
 
 // runStop relies on get_signal, which reports the trap of PTRACE_INTERRUPT before it dequeues a signal.

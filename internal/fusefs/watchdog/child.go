@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -78,12 +79,28 @@ func runChild(statePath string) error {
 	node := os.Getppid()
 	_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has ended.
 	go c.abortSyncs(nodeLifetime)
+	go func() {
+		if err := calltrace.Serve(nodeLifetime, os.NewFile(tracerDescriptor, "calltrace")); err != nil {
+			slog.Error("cannot trace callers for the node", "error", err)
+		}
+	}()
+	defer waitForStoppedCalls()
 	c.watchValidity(nodeLifetime)
 	if state.IsStandby() {
 		state.Discard()
 		return nil
 	}
 	return c.takeOver(node)
+}
+
+// waitForStoppedCalls precedes the exit, which would kill a tracee that has not left the kernel.
+func waitForStoppedCalls() {
+	if calltrace.HasStoppedCalls() {
+		_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has exited.
+	}
+	for calltrace.HasStoppedCalls() {
+		time.Sleep(validityPollInterval)
+	}
 }
 
 // listInodes returns the open files. No call reaches the pages or size of another file without a request.

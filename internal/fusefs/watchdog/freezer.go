@@ -131,11 +131,11 @@ func (f *freezer) freezeProcess(process uint32) {
 			f.isSeen[thread], hasNewThread = true, true
 			if err := unix.PtraceSeize(int(thread)); err == nil {
 				_ = unix.PtraceInterrupt(int(thread)) // It fails only if the thread has exited.
-			} else if tracer := procinfo.Host.ReadTracerProcess(thread); errors.Is(err, unix.EPERM) && tracer != 0 && tracer != f.node {
-				f.signalProcess(process) // The node traces a thread only to stop it.
-			} else if tracer == f.node {
-				delete(f.isSeen, thread)
+			} else if tracer := procinfo.Host.ReadTracerProcess(thread); tracer == f.node || int(tracer) == os.Getpid() {
+				delete(f.isSeen, thread) // Package calltrace traces a thread only to stop it.
 				hasNewThread = false
+			} else if errors.Is(err, unix.EPERM) && tracer != 0 {
+				f.signalProcess(process)
 			}
 		}
 	}

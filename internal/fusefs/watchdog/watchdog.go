@@ -8,6 +8,8 @@
 // The child shares the node's open file of /dev/fuse, so the requests that the node had read wait for it too. Its replies also free a killed
 // node: an invalidation of pages waits uninterruptibly for them. Such a thread keeps all descriptors open, so the file fence would not see the disk closed.
 //
+// The child also traces the callers that the node stops after their call has taken effect, so that those get EIO when the node ends.
+//
 // Lock order: refuser.mutex, then that of mountstate. marker.mutex is a leaf.
 package watchdog
 
@@ -23,9 +25,11 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -46,6 +50,7 @@ const (
 	stateDescriptor
 	nodeConnectionDescriptor
 	syncAbortDescriptor
+	tracerDescriptor
 )
 
 // Watchdog keeps the child running.
@@ -56,6 +61,8 @@ type Watchdog struct {
 	abortFile *os.File
 	stop      context.CancelFunc
 	running   sync.WaitGroup
+	// tracer belongs to the latest child.
+	tracer atomic.Pointer[calltrace.Delegate]
 }
 
 // Start returns once the child runs. The mount must still exist, because the kernel reuses its device number afterwards.
@@ -74,6 +81,7 @@ func Start(device *transport.Device, state *mountstate.State, volume Volume) (*W
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer abortFile.Close()
+		defer w.replaceTracer(nil)
 		waitForChild, err := w.startChild(ctx)
 		if started <- err; err != nil {
 			return
@@ -103,6 +111,22 @@ func (w *Watchdog) Finish() {
 	w.running.Wait()
 }
 
+// StopCall is calltrace.Stop, for a caller that survives the node. w can be nil.
+func (w *Watchdog) StopCall(call calltrace.Call, decide func(context.Context) calltrace.Action) error {
+	if w != nil {
+		if tracer := w.tracer.Load(); tracer != nil {
+			return tracer.Stop(call, decide)
+		}
+	}
+	return calltrace.Stop(call, decide)
+}
+
+func (w *Watchdog) replaceTracer(tracer *calltrace.Delegate) {
+	if previous := w.tracer.Swap(tracer); previous != nil {
+		_ = previous.Close() // A socket has nothing to flush.
+	}
+}
+
 func (w *Watchdog) startChild(ctx context.Context) (waitForChild func() error, _ error) {
 	connection, err := w.device.CloneConnection()
 	if err != nil {
@@ -120,10 +144,16 @@ func (w *Watchdog) startChild(ctx context.Context) (waitForChild func() error, _
 		return nil, err
 	}
 	defer syncAbortFile.Close()
+	tracer, tracerSocket, err := calltrace.NewDelegate()
+	if err != nil {
+		return nil, err
+	}
+	defer tracerSocket.Close()
+	w.replaceTracer(tracer)
 	_, logsJSON := slog.Default().Handler().(*slog.JSONHandler)
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.Args = []string{processName, w.state.GetFile().Name(), strconv.FormatBool(logsJSON)}
-	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile(), nodeConnection, syncAbortFile}
+	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile(), nodeConnection, syncAbortFile, tracerSocket}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: nodeDeathSignal}
 	// The end of the input covers a death before the child has its signal handler.
 	input, inputErr := command.StdinPipe()

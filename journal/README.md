@@ -137,6 +137,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 
 ## Details of earlier releases
 
+- [Changed fault tests and promises of 0.6.0](details/changed-fault-tests.md)
 - [Corner cases of the promises](details/corner-cases.md)
 - [Fencing: rare cases and test runs](details/fencing-cases.md)
 - [Thresholds and special cases of the mechanisms](details/mechanisms.md)

@@ -41,13 +41,15 @@ func TestOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
-	c.skipRenameBroadcasts()
 	a, b := c.nodes[0], c.nodes[1]
 	require.NoError(t, os.WriteFile(a.getPath("file"), nil, 0o644))
 	require.NoError(t, os.Mkdir(a.getPath("directory"), 0o755))
 	require.NoError(t, unix.Mknod(a.getPath("fifo"), unix.S_IFIFO|0o644, 0))
 	require.NoError(t, unix.Mknod(a.getPath("socket"), unix.S_IFSOCK|0o644, 0))
-	for _, source := range []string{"file", "directory", "fifo", "socket"} {
+	for _, source := range []string{"file", "fifo", "socket", "directory"} {
+		if source == "directory" { // No other rename is broadcast.
+			c.skipRenameBroadcasts()
+		}
 		target := newFileName()
 		renameOnA := sync.OnceValue(func() error { return unix.Rename(a.getPath(source), a.getPath(target)) })
 		remove := b.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
@@ -104,6 +106,7 @@ func TestChangeAfterFailedPublication(t *testing.T) {
 	defer temporary.Close()
 	defer clearHook() // Each close waits for the disk.
 	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO)
+	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO, "second truncation beside the retained write")
 	require.Zero(t, testfs.GetStat(t, b.getPath("truncated")).Size) // The exec of a child would close the descriptors, and wait.
 
 	require.ErrorIs(t, unix.Rename(a.getPath("temporary"), a.getPath("final")), unix.EIO)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/membership"
 )
 
 func TestTakeoverBesideALeaderFailure(t *testing.T) {
@@ -25,7 +27,7 @@ func TestTakeoverBesideALeaderFailureOfEtcd(t *testing.T) {
 
 func checkTakeoverDuration(t *testing.T, store string) error {
 	const promisedDuration, leaderFailureDelay = 10 * time.Second, 3500 * time.Millisecond
-	c := startCluster(t, clusterOptions{nodeCount: 2, store: store})
+	c := startCluster(t, clusterOptions{nodeCount: 2, store: store, grace: membership.DefaultGrace})
 	dead, survivor := c.nodes[0], c.nodes[1]
 	holder := exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; exec 3>locked; flock 3; : > ready; exec sleep 1000`, dead.mount)
 	require.NoError(t, holder.Start())

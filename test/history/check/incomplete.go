@@ -30,13 +30,35 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 			return false
 		}
 		switch o.Workload {
-		case history.Durable, history.Archives, history.Appends, history.SplitAppends, history.Mixed:
-			return o.Action == history.Write && o.HasFailed() && o.Error != quotaExceeded
+		case history.Durable, history.Archives:
+			return isFailedWrite(o)
+		case history.Appends, history.SplitAppends, history.Mixed:
+			return isFailedWrite(o) && !isSharedLogAt(o.GetStart(), file, operations)
 		case history.Versions:
 			return o.Name == "O_TRUNC" && isRewriteCutOff(o, failure, operations, faults)
 		}
 		return false
 	})
+}
+
+func isFailedWrite(o operation) bool {
+	return o.Action == history.Write && o.HasFailed() && o.Error != quotaExceeded
+}
+
+// isSharedLogAt reports whether the appending node of file has changed twice before deadline. A writer that opens the log after
+// that leaves it readable when it fails. No workload empties a log.
+func isSharedLogAt(deadline int64, file string, operations []operation) bool {
+	var previous operation
+	turnCount := 0
+	for _, o := range operations {
+		isAppend := o.Object == file && o.Action == history.Write && !o.HasFailed() && o.Return < deadline
+		if isAppend && (turnCount == 0 || o.Node != previous.Node && o.Call > previous.Return) {
+			if previous, turnCount = o, turnCount+1; turnCount == 3 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // removeUnreadableByte returns o with the true size, if it is a stat that may count the unreadable byte of an incomplete output.

@@ -16,6 +16,7 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	truncation, commit := newOperation(history.Versions, history.Truncate, "O_TRUNC"), newOperation(history.Versions, history.Commit, "close")
 	versionRead := withFailure(withNode(newOperation(history.Versions, history.Read, ""), 1))
 	auditCheck := withAudit(withFailure(newOperation(history.Versions, history.CheckReadable, "")))
+	record, logRead := newOperation(history.Appends, history.Write, ""), withFailure(withNode(newOperation(history.Appends, history.Read, ""), 1))
 	fault := operation{Workload: history.Faults, Action: "kill_node"}
 	for name, testCase := range map[string]struct {
 		operations []operation
@@ -24,6 +25,9 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 		"failed write":                 {[]operation{withFailure(write), read}, true},
 		"acknowledged write":           {[]operation{write, fault, read}, false},
 		"failed write of another file": {[]operation{write, withFailure(newOperation(history.Durable, history.Write, "b")), read}, false},
+		"failed append to a new log":   {[]operation{record, withNode(record, 1), withFailure(record), logRead}, true},
+		"failed shared append":         {[]operation{record, withNode(record, 1), record, withFailure(record), logRead}, false},
+		"log that is shared later":     {[]operation{withFailure(record), record, withNode(record, 1), record, logRead}, true},
 		"unfinished rewrite":           {[]operation{truncation, fault, versionRead}, true},
 		"rewrite without a fault":      {[]operation{truncation, versionRead}, false},
 		"fault of another node":        {[]operation{truncation, withNode(fault, 2), versionRead}, false},

@@ -93,6 +93,9 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 		return o.lookUpWithCurrentOwner(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpGetAttributes:
 		defer o.moveLog.noteNoDentry(header.Pid)
+		if err := o.waitBeforeGetAttributes(interruption(cancel), header.Pid); err != nil {
+			return toStatus(err)
+		}
 		return o.GetAttr(cancel, getArguments[fuse.GetAttrIn](e), makeResult[fuse.AttrOut](e))
 	case transport.OpSetAttributes:
 		return o.SetAttr(cancel, getArguments[fuse.SetAttrIn](e), makeResult[fuse.AttrOut](e))

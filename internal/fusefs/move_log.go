@@ -47,6 +47,13 @@ func (l *moveLog) startMove(oldParent, directory uint64) (finish func()) {
 	}
 }
 
+// isMoving reports whether the kernel may have moved a dentry of directory without the finish of that move.
+func (l *moveLog) isMoving(directory uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.running, func(move loggedMove) bool { return move.directory == directory })
+}
+
 // noteNoDentry precedes a reply after which thread has to find a dentry again before it can revalidate one.
 func (l *moveLog) noteNoDentry(thread uint32) {
 	if !l.hasMoves.Load() {

@@ -44,13 +44,16 @@ type dentryMove struct {
 	node, inode uint64
 	// offered is the entry, with the parent's node id, whose lookup was last answered with node.
 	offered atomic.Pointer[nodeid.Entry]
-	// finishLogged is the result of moveLog.startMove for the first offer.
+	// finishLogged is the result of moveLog.startMove for an offer whose outcome is not yet known.
 	finishLogged atomic.Pointer[func()]
 	// componentTimeout, unless it is 0, ends the wait for the lookup of any one component with context.DeadlineExceeded.
 	componentTimeout time.Duration
-	// isAbandonable means that node is not offered after the end of the wait, at which lookUpForMove closes isAbandoned.
-	isAbandonable bool
-	isAbandoned   <-chan struct{}
+}
+
+func (m *dentryMove) finishLogging() {
+	if finish := m.finishLogged.Swap(nil); finish != nil {
+		(*finish)()
+	}
 }
 
 // runningChanges has the monotonic start time of each request in runChange. Its mutex is a leaf.
@@ -221,18 +224,11 @@ func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, parent
 		defer timer.Stop()
 		noteProgress = func() { timer.Reset(move.componentTimeout) }
 	}
-	if move.isAbandonable {
-		move.isAbandoned = ctx.Done()
-	}
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
 		o.dentryMoves.Set(thread, move)
 		defer o.dentryMoves.Remove(thread, move)
-		defer func() {
-			if finish := move.finishLogged.Load(); finish != nil {
-				(*finish)()
-			}
-		}()
+		defer move.finishLogging()
 		err := parentPath.lookUpChild(name, noteProgress)
 		if entry := move.offered.Load(); err == nil && entry != nil {
 			o.server.directories.NoteMove(move.node, *entry)
@@ -255,7 +251,7 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 	move.offered.Store(nil)
 	entry := nodeid.Entry{Parent: header.NodeId, Name: name}
 	attributes, err := o.fs.GetAttributes(ctx, move.inode)
-	if err != nil || (!o.hasOldParent(move.node, &attributes) && !o.hasOldName(move.node, &attributes)) || wait.IsClosed(move.isAbandoned) {
+	if err != nil || (!o.hasOldParent(move.node, &attributes) && !o.hasOldName(move.node, &attributes)) {
 		return false
 	}
 	oldParent, isNewParent := o.server.directories.GetEntry(move.node).Parent, attributes.Parent == o.getInode(header.NodeId)

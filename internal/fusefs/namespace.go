@@ -36,8 +36,10 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	if isAnswered, err := o.tryKeepRenamedDentry(interruption(cancel), header.Pid, dentry, startTime, attributes.Inode, out); isAnswered {
 		return toStatus(err)
 	}
-	if (err == nil || errors.Is(err, syscall.ENOENT)) && o.tryRestartLookup(interruption(cancel), header, dentry, &attributes) {
-		return fuse.EINTR
+	if err == nil || errors.Is(err, syscall.ENOENT) {
+		if err := o.checkLookupBesideMoves(interruption(cancel), header, dentry, &attributes); err != nil {
+			return toStatus(err)
+		}
 	}
 	if err == nil && o.isMovedSourceOfRename(interruption(cancel), header.Pid, entry, &attributes) {
 		err = syscall.ENOENT

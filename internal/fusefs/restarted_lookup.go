@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -46,40 +47,38 @@ func (o *operations) findStaleOccupant(ctx context.Context, dentry nodeid.Entry,
 	return node, inode
 }
 
-// tryRestartLookup reports whether a LOOKUP of dentry that has found file, or zeros, must fail with EINTR.
-func (o *operations) tryRestartLookup(ctx context.Context, header *fuse.InHeader, dentry nodeid.Entry, file *vfs.Attributes) bool {
+// checkLookupBesideMoves returns the error after which the caller repeats a LOOKUP of dentry that has found file, or zeros.
+// It returns nil if that result can be the reply.
+func (o *operations) checkLookupBesideMoves(ctx context.Context, header *fuse.InHeader, dentry nodeid.Entry, file *vfs.Attributes) error {
 	var directories []uint64
 	if _, occupant := o.findStaleOccupant(ctx, dentry, file.Inode); occupant != 0 {
 		directories = append(directories, occupant)
 	}
-	staleNode := o.findStaleNode(file)
-	if staleNode != 0 {
+	if o.findStaleNode(file) != 0 {
 		directories = append(directories, file.Inode)
 	}
 	// A move is logged before it changes the results above.
 	moved, overlaps := o.moveLog.findOverlap(header.Pid, dentry.Parent)
 	if (!overlaps && len(directories) == 0) || hook.IsSet(hook.SkipRenameBroadcast) {
-		return false
+		return nil
 	} else if o.tryRestartAfterMoves(ctx, header, directories) {
-		return true
+		return syscall.EINTR
 	} else if dcache.IsOwnThread(header.Pid) {
-		return false
+		return nil
 	}
-	o.repairAfterLookup(ctx, header.Pid, append(directories, moved...))
-	if staleNode != 0 {
-		o.tryMoveDuringLookup(ctx, header.Pid, dentry, staleNode, file)
-	}
-	return false
+	err := o.checkUnrestartableLookup(ctx, dentry, file)
+	o.repairAfterLookup(ctx, header.Pid, append(directories, moved...), errors.Is(err, syscall.ESTALE))
+	return err
 }
 
-// tryRestartLateLookup is tryRestartLookup for a LOOKUP that has chosen the node id in out, which a move can have made a second one.
+// tryRestartLateLookup is checkLookupBesideMoves for a LOOKUP that has chosen the node id in out, which a move can have made a second one.
 func (o *operations) tryRestartLateLookup(ctx context.Context, header *fuse.InHeader, out *fuse.EntryOut) bool {
 	moved, overlaps := o.moveLog.findOverlap(header.Pid, header.NodeId)
 	if !overlaps || hook.IsSet(hook.SkipRenameBroadcast) {
 		return false
 	} else if !o.tryRestartAfterMoves(ctx, header, nil) {
 		if !dcache.IsOwnThread(header.Pid) {
-			o.repairAfterLookup(ctx, header.Pid, moved)
+			o.repairAfterLookup(ctx, header.Pid, moved, false)
 		}
 		return false
 	}

@@ -2,10 +2,9 @@ package fusefs
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -17,8 +16,10 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// The lookup of a traced thread or of io_uring cannot be restarted, so it gets the right reply at once. For the new name of a
-// directory, the dentry first moves into the new parent. For the old name the kernel unhashes the dentry, which is then hashed again.
+// The call of a traced thread or of io_uring cannot be restarted after EINTR. For the new name of a directory, its lookup gets ESTALE,
+// after which the kernel releases its locks and repeats the path walk once. That walk waits until the dentry has moved.
+// Only the last lookup of mkdir, mknod, link and symlink is not repeated, so these fail with ESTALE in place of EEXIST.
+// For the old name it gets the right reply, so the kernel unhashes the dentry, which is then hashed again.
 
 // dentryRepair follows a LOOKUP of thread whose reply can unhash the dentries of directories.
 type dentryRepair struct {
@@ -27,6 +28,8 @@ type dentryRepair struct {
 	// noteApplied means that the kernel has applied the reply.
 	noteApplied func()
 	finished    chan struct{}
+	// blocksThread means that the last reply to thread was ESTALE, so that its next GETATTR waits for finished.
+	blocksThread atomic.Bool
 }
 
 // dentryRepairs has the running repairs. Its mutex is a leaf.
@@ -51,6 +54,7 @@ func (d *dentryRepairs) list() []*dentryRepair {
 func (d *dentryRepairs) noteLookup(thread uint32) {
 	for _, repair := range d.list() {
 		if repair.thread == thread {
+			repair.blocksThread.Store(false)
 			repair.noteApplied()
 		}
 	}
@@ -66,10 +70,11 @@ func (d *dentryRepairs) waitForDirectory(ctx context.Context, directory uint64) 
 }
 
 // repairAfterLookup precedes the reply to a LOOKUP of thread.
-func (o *operations) repairAfterLookup(ctx context.Context, thread uint32, directories []uint64) {
+func (o *operations) repairAfterLookup(ctx context.Context, thread uint32, directories []uint64, blocksThread bool) {
 	inspect := o.server.proc.WatchCall(ctx, thread, "fuse_")
 	applying, noteApplied := context.WithTimeout(context.Background(), untracedRenameTimeout)
-	repair := &dentryRepair{thread, directories, noteApplied, make(chan struct{})}
+	repair := &dentryRepair{thread: thread, directories: directories, noteApplied: noteApplied, finished: make(chan struct{})}
+	repair.blocksThread.Store(blocksThread)
 	o.dentryRepairs.update(func(running []*dentryRepair) []*dentryRepair { return append(running, repair) })
 	go func() {
 		defer close(repair.finished)
@@ -101,32 +106,36 @@ func (o *operations) rehashDentry(ctx context.Context, directory uint64) error {
 	})
 }
 
-// tryMoveDuringLookup makes the LOOKUP of thread for dentry return node, the id of directory under an old name.
+// checkUnrestartableLookup returns ESTALE if the right reply to a LOOKUP of dentry would give the directory file a second node id.
 //
-// The reply could move the dentry itself, but fails with ESTALE if a lock is taken, unless the parent stays the same. So a lookup
-// of this process first moves it to a substitute name in the new parent. Its success also proves that thread is no rename that holds
-// the parent's lock, which the kernel would complete without a request if both names led to node.
-func (o *operations) tryMoveDuringLookup(ctx context.Context, thread uint32, dentry nodeid.Entry, node uint64, directory *vfs.Attributes) {
-	attemptCount := moveAttemptCount
-	if call, isKnown := o.server.proc.ReadCall(ctx, thread); isKnown && (call.IsRemoval() || call.MayCreate() || call.IsLink()) {
-		attemptCount = removalAttemptCount
-	}
-	_, names, err := o.readPathComponents(ctx, directory.Parent)
-	if err != nil {
-		return
-	}
-	for drainTime := time.Duration(0); attemptCount > 0 && ctx.Err() == nil && o.needsMove(node, directory); attemptCount-- {
-		o.server.drainCalls(drainTime, o.server.directories.GetParent(node), directory.Parent)
-		err := o.runWithUncoveredRoot(func(root string) error {
-			move := &dentryMove{node: node, inode: directory.Inode, componentTimeout: moveLookupTimeout + 2*drainTime, isAbandonable: true}
-			return o.lookUpForMove(ctx, move, mountPath{root, names}, getSubstituteName(node))
-		})
-		if err == nil && o.server.directories.GetEntry(node).Parent == dentry.Parent {
-			o.server.directories.NoteMove(node, dentry)
+// That error would invalidate the directory's own dentry if the LOOKUP were its revalidation. So this waits until no move of it
+// is between the kernel's change and Directories.NoteMove.
+func (o *operations) checkUnrestartableLookup(ctx context.Context, dentry nodeid.Entry, file *vfs.Attributes) error {
+	for o.moveLog.isMoving(file.Inode) {
+		if wait.Sleep(ctx, dcache.PollInterval) != nil {
+			return unix.EINTR
 		}
-		if !isBusyLookup(err) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, unix.ENOENT) {
-			return
-		}
-		drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime)
 	}
+	if o.findStaleNode(file) == 0 {
+		return nil
+	} else if _, inode := o.server.directories.FindNode(dentry); inode == file.Inode {
+		return nil
+	}
+	return unix.ESTALE
+}
+
+// waitBeforeGetAttributes runs at the start of a GETATTR. The first request of a path walk that the kernel repeats after ESTALE
+// is the GETATTR of a permission check, for which the thread holds no lock.
+func (o *operations) waitBeforeGetAttributes(ctx context.Context, thread uint32) error {
+	if move := o.dentryMoves.Get(thread); move != nil {
+		move.finishLogging() // Its offer has failed, and its next lookup can wait for a caller of checkUnrestartableLookup.
+	}
+	for _, repair := range o.dentryRepairs.list() {
+		if repair.thread == thread && repair.blocksThread.Load() {
+			if repair.noteApplied(); waitForChannel(ctx, repair.finished) != nil {
+				return unix.EINTR
+			}
+		}
+	}
+	return nil
 }

@@ -89,11 +89,18 @@ A node moves no dentry once its mount point no longer leads to its mount, which 
 
 ### Lookups that cannot be restarted
 
-A thread has one tracer, and an io_uring worker never returns to user mode, so `EINTR` would reach the program. Such a lookup gets the right reply. Only traced callers were tested.
+A thread has one tracer, and an io_uring worker never returns to user mode, so `EINTR` would reach the program. The old name was tested with traced callers only.
 
-**The new name** is closed unless a lock prevents it. While the LOOKUP waits, the node moves the dentry to a substitute name in the new parent, and the reply then renames it there, which needs no lock.
-Before that, a traced `until [ -d parent/new ]` got a second inode in 3 of 3 runs, and now in none. The move needs the new parent's lock, and `__d_unalias` tries that of the old parent and the rename mutex.
-The caller itself can hold these (`mkdir`, `rename`), or hold the new parent's in shared mode ahead of a waiting writer, until the reply. The old node id would then give `ESTALE`, or complete a rename without a request. So it gets a second one.
+**The new name** is closed. Its LOOKUP gets `ESTALE`, which invalidates nothing, since the dentry is not yet there. `filename_lookup`, `filename_parentat`, `do_filp_open`, `do_rmdir` and `do_renameat2`
+then release their locks and repeat the walk once, and its first GETATTR waits until the dentry has moved. The last lookup of `filename_create` is not repeated, so `mkdir` gets `ESTALE` in place of `EEXIST` (E54).
+While a lookup of the node has offered the dentry, the LOOKUP waits for the outcome, because it can then be a revalidation.
+
+| Earlier version | Result |
+|---|---|
+| The right reply at once | A traced `until [ -d parent/new ]` got a second inode in 3 of 3 runs |
+| While the LOOKUP waits, move the dentry to a substitute name in the new parent, where the reply renames it without a lock (28dbfbd2) | `getcwd` returned that name, and a caller that held the parent's lock got a second inode. That was wrongly recorded as unavoidable. An attempt that had timed out could also revalidate the substitute name, get `ENOENT`, and detach the mounts: once on Linux 6.12, and in 2 of 150 rounds with random delays of up to 90 ms |
+
+With the same delays, `ESTALE` lost no mount or path in 600 rounds.
 
 **The old name** ends in `d_invalidate`, which unhashes the dentry and detaches the mounts below. The node hashes it again after the thread's next request, and delays its acknowledgement for that.
 The kernel sends nothing between the two steps that would hold `getcwd` back, and a detached mount is gone.

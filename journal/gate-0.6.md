@@ -116,8 +116,8 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 
 ## After the review
 
-- W12's two open cases are row W21. For the long path, a walk with one descriptor for each component should do. For the exchange, the node could call `renameat2` on its own mount and answer that RENAME without a commit.
-  Neither is built. `TestRemoteRenameBesideTracedLookups` also failed in one loaded run on Linux 6.12, which was not traced.
+- W12's two open cases are row W21. 99965c10 closes the long path with one descriptor for each component. For the exchange, the node could call `renameat2` on its own mount and answer that RENAME without a commit.
+  That is not built. `TestRemoteRenameBesideTracedLookups` also failed in one loaded run on Linux 6.12, which was not traced.
 - One of 9,600 simulated seeds reclaimed an open file on a healthy node. Two pins of one inode had overlapped, and the late result of the first released the hold of a later open, although its key was deleted. 4eb2e046 ignores such a result.
 - One of 12,000 further seeds made no progress for 2 minutes (E53; seed 11777 at 57f357df).
 - In one run of `TestExtendedCallsUnderRandomFaults`, a node that was killed with all replicas did not exit for 90 s, and then did with the store's return (E52). Its watchdog was holding writes for their marks,

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,17 +115,6 @@ func TestPermissionCheckMovesADentryAbovePathMax(t *testing.T) {
 	})
 }
 
-// runTracedScript runs a shell whose calls the node cannot restart. script must start no other process.
-func runTracedScript(t *testing.T, script string) {
-	runtime.LockOSThread() // The tracer is a thread.
-	defer runtime.UnlockOSThread()
-	command := exec.CommandContext(t.Context(), "sh", "-c", script)
-	command.SysProcAttr = &syscall.SysProcAttr{Ptrace: true}
-	require.NoError(t, command.Start())
-	_, err := unix.Wait4(command.Process.Pid, nil, 0, nil) // The shell stops after its execve.
-	require.NoError(t, errors.Join(err, unix.PtraceCont(command.Process.Pid, 0), command.Wait()))
-}
-
 // A hook delays the broadcast, so only the traced lookup can move the dentry.
 func TestTracedLookupMovesADentryAbovePathMax(t *testing.T) {
 	t.Parallel()
@@ -151,7 +137,7 @@ func TestTracedLookupMovesADentryAbovePathMax(t *testing.T) {
 				return len(reached) > 0
 			})
 			require.Equal(t, a+"/old", readPath())
-			runTracedScript(t, "cd '"+a+"' && [ "+condition+" ]")
+			require.NoError(t, runTracedCommand("", "sh", "-c", "cd '"+a+"' && [ "+condition+" ]"))
 			harness.WaitUntil(t, "the dentry is hashed under the new name", func() bool { return readPath() == a+"/parent/new" })
 		})
 	}

@@ -44,6 +44,21 @@ The second version restarted only the first lookup of the old name by each threa
 The node's own lookups obey the same rule. The second version walked the whole new path at once, and so invalidated other moved directories on it: after `mv r t; mkdir r; mv t r/previous` and the swap of a parent
 with its child during a fence, it lost a mount or a path in 3 of 3 runs. Now each component is vacated and moved in turn, from the root down.
 
+### Paths above `PATH_MAX`
+
+The third version passed the new path to one `statx`, and gave up after 2,048 ancestors. An independent check moved a directory below 17 names of 250 bytes: `getcwd` kept the old path, and a lookup of the old name detached a mount.
+Now `mountPath` opens one component at a time with `O_PATH`, and the walks to the root detect a cycle instead. A test has 2,098 levels.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a rename | ext4 permits it, and the rename of an ancestor also lengthens paths |
+| Open the new parent by file handle | Not built. It needs `CAP_DAC_READ_SEARCH`, and skips the lookups that move stale ancestors |
+| One timeout of 50 ms for the whole path, as before | A depth limit too: `unlink("../name")` failed at 2,098 levels in one run |
+| **A descriptor and a timeout for each component** | Chosen. Each is closed before the lookup returns, so it makes the mount busy only during the walk |
+
+The refresh of a directory's permissions on a node without file handles had the same limit, and took `ENAMETOOLONG` for success. It uses `mountPath` too; that was read in the code, and has no test of its own.
+The walker of the dentry cache still skips a long path, which only leaves it uncached.
+
 ## Cost
 
 Medians of 200 calls on 8 nodes with one replica, in three alternating runs on four cores of a loaded machine. The cost grows with the number of members.

@@ -20,7 +20,7 @@ const (
 	unknownChangeTime = -1
 )
 
-var errUnappliedZeroing = errors.New("the kernel may yet zero the page for a fallocate that preceded another node'm write")
+var errUnappliedZeroing = errors.New("the kernel may yet zero the page for a fallocate that preceded another node's write")
 
 // zeroing is the range that the kernel zeroes in its page cache after the reply to a fallocate.
 type zeroing struct {

@@ -20,7 +20,7 @@ const pendingWriteTimeout = 500 * time.Millisecond
 // ErrRefusedSplice fails the fill of a splice that would return zeros after the end of the file. The call can be repeated.
 const ErrRefusedSplice = syscall.EINTR
 
-var errWaitingForPage = errors.New("the call that changes the kernel'm size waits for a page")
+var errWaitingForPage = errors.New("the call that changes the kernel's size waits for a page")
 
 // fillSizeCheck makes the kernel's size agree with the file's for one fill; see size.go.
 type fillSizeCheck struct {

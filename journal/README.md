@@ -145,7 +145,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Operations: rare cases and durations](details/operations.md)
 - [Each change of 0.5.0](details/release-0.5.0.md)
 - [Each fix of earlier releases](details/releases.md)
-- [Tests of e4d441f that are gone](details/removed-tests.md)
+- [Removed tests and their replacements](details/removed-tests.md)
 - [Frames and extension fields of the store](details/store-protocol.md)
 - [What the fault tests cover](details/test-coverage.md)
 - [The workloads of `bench`](details/workloads.md)

@@ -1,4 +1,150 @@
-# Tests of e4d441f that are gone
+# Removed tests
+
+## Tests of b0b4955
+
+This review was made by a model that wrote neither the removals nor their replacements. It compares each of the 106 removed test functions, as it was
+just before its removal, with its successors. The 33 tests that restore coverage are model-written too.
+
+| Verdict | Count | Meaning |
+|---|---|---|
+| As strict | 35 | A successor has the assertions, or stricter ones |
+| Subject removed | 21 | The code is gone, or the scenario is refused |
+| Restored | 28 | A check was lost, and a test now has it again, under today's rules |
+| Other assertion | 11 | It was an expected failure. Its successor is strict, but asserts another property |
+| Weaker | 11 | The product or its tests guarantee less than before |
+
+### Findings
+
+No restored test showed lost data or a wrong answer. Two cases are open:
+
+- **A new name can precede the removal of the writer's entry.** If the node takes the last `close` for that of a duplicate, only the release removes the entry,
+  and `rename` and `link` no longer wait for that. A crash or snapshot in between should then mark a complete file under its final name.
+  With `FlushDuplicate` for `Flush`, TestNewNameFollowsTheRemovalOfTheWriterEntry finds the entry in 4 of its 6 cases. It was not tried on a mount.
+- **The io_uring probe still uses the mount itself if it cannot clone it** (`openProbeRoot`), so an immediate `umount` can give `EBUSY`.
+  That now needs a failure of `open_tree` for root, or a mount that is covered or made unbindable before the node serves it. E42 does not list it. This comes from reading the code.
+
+### What was checked
+
+- Each of the 33 tests passed 20 runs on 4 cores, partly beside builds, and one run with the race detector.
+- A draft of TestSQLiteConnectionOutlivesAnotherLostLock failed 2 of 20 runs, because the descendant could exit at the end of its input before its `SIGKILL`. With that pipe held open, it passed 60 of 60.
+- Each failed with mutated product code. The mutations were applied in five groups, and some are coarse, such as a node that kills no holder. So they show that a test can fail, not that each assertion can.
+- The successors that already existed were read, but neither run nor mutated, and most of their helper functions were not read. The controls on ext4 were not repeated.
+- These rows were not checked in depth, because the assertions or scenarios are in such helpers: the six rows of 6db8eb07, TestDeadlockedWritebackEndsWithoutAFence,
+  TestSynchronousAppendThatIsCutMarksTheFile, TestUnlockPublishesNoPartOfAWriteOfUnknownLength, TestZeroingAfterTheReleaseTimeoutKeepsARemoteWrite,
+  TestAppendStaysWholeAfterAFailedReadOfItsFirstCall, TestAppendOfA32BitProgramStaysWholeAfterAFailedOpenOfAuxv, TestAppendAfterEFAULTIsANewCallAfterAFailedOpenOfTheWriteCount,
+  TestKilledNodeExitsWhileASubmittedAppendWaitsForAnotherMount and TestReadmeNamesEachTestOfAKnownBug.
+- Tests that kept their names were not reviewed.
+
+| Test | Commit | Replacement or reason | Verdict |
+|---|---|---|---|
+| TestConcurrentCallsOfAllSizesShareTheWindows | a16180ca | Same name, against a replica's grpc-go server | Restored |
+| TestStreamOutlastsItsWindowAndSeesEndAndCancellation | a16180ca | The own HTTP/2 server is gone. TestReplicaExitsWhileClientsDoNotReadItsStreams has streams that exceed their window | Subject removed |
+| TestErrorsKeepTheirCodeAndTheConnection | a16180ca | Same name, against a replica. The encoding and truncation of a status message are now grpc-go's | Restored |
+| TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles | c4b83147 | A new mount is refused while an earlier node has locks: TestNewMountWaitsForTheLocksOfALazilyUnmountedNode, TestSupersededNodeGrantsNoLock | Subject removed |
+| TestHolderOfALockOfAKilledOverlappingNodeChangesNothing | c4b83147 | TestHolderOfALockOfAPausedOverlappingNodeCannotStoreToAMapping requires the refused mount, and the kill of the holder | As strict |
+| TestHolderOfALockOfAFencedOverlappingNodeChangesNothing | c4b83147 | That mount is refused, also beside a paused node: TestHolderOfALockOfAPausedOverlappingNodeCannotStoreToAMapping | Subject removed |
+| TestGrantWithoutABitmapCoversOnlyExistingKeys | 77797b89 | TestGrantWithoutABitmapCoversNoKey. Nothing checked the new, stricter rule | Restored |
+| TestResponseToAnOlderClientHasNoUnknownFlag | 77797b89 | Clusters with 0.4 are unsupported; the changelog has the upgrade step | Subject removed |
+| TestReceiverThatIgnoresTheOfferGetsPlainMessages | 77797b89 | Clusters with 0.4 are unsupported | Subject removed |
+| TestSettingsOfReleasedVersionsAreAccepted | 77797b89 | Two retired settings are no longer accepted; the changelog has the upgrade step | Weaker |
+| TestDeadlockedWritebackEndsWithoutAFence | 24bbfeb9 | TestOnlyTheDeadlineOfARecallEndsTheWaitForWriteback: the deadlock now ends in a fence (E9), because the earlier timeout lost stores | Weaker |
+| TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile | 24bbfeb9 | Same name. TestCloseWaitsAtTheQuotaOfEtcd had neither the stop nor the restore | Restored |
+| TestOnlyASendfileBesideAnOwnAppendIsAKnownBug | 595fd08f | The tolerance is gone. TestConcurrentCallExcusesNoError requires the violation | Restored |
+| TestSynchronousWriteAfterAShortWriteWaitsForSubscribers | 7e90a1a4 | TestSynchronousWriteAfterAFailedWriteWaitsForSubscribers: the first call now fails without an effect. Also TestSynchronousWriteAfterAShortWriteOutlastsARefreshThatNeedsItsLock | As strict |
+| TestFlockUnlockReportsTheLossOfAnInheritingProcess | 5393d6a6 | TestFlockUnlockLeavesTheLossOfAnInheritingProcessToItsDescriptor: the unlock succeeds, as on ext4 (W14) | Other assertion |
+| TestHolderOfLostLockGetsErrors | 5393d6a6 | TestHolderOfLostLockIsKilled. The failing read of a surviving holder was unchecked for each kind of lock: TestHolderOfLostLockGetsErrorsOnAReadOnlyMount | Restored |
+| TestEveryStatUpdatesTheKernelSizeAfterAPrivilegeCheck | 03276064 | TestEachStatAfterARemoteResizeUpdatesTheKernelSize needs no privilege check | As strict |
+| TestStopFailsIfItCannotPublishDirtyPages | 85c8ee6d | The stop now waits: TestStopWaitsForBlocksForDirtyPages. TestForcedUnmountMarksFileWithDirtyPages has the error message | As strict |
+| TestKnownBugFailedStoresAfterLastCloseReachNoCaller | 85c8ee6d | TestStoresToAHoleOfAFullVolumeFailInTheirProgram | As strict |
+| TestAppendAfterAPieceThatGaveUpItsLockIsNoContinuation | ad31ad7c | No write has an unknown length: TestLargeAsynchronousAppendsAreRefused | Subject removed |
+| TestAppendAfterARemovalThatGaveUpTheLockIsNoContinuation | ad31ad7c | No write has an unknown length. On mounts: TestFullRingAppendAfterAnUnlinkOfAnotherName | Subject removed |
+| TestSynchronousAppendThatIsCutMarksTheFile | ad31ad7c | TestSynchronousWriteThatIsCutMarksTheFile: same assertion, for a write of known length | As strict |
+| TestAppendOfUnknownLengthIsNotCutByAFullVolume | ad31ad7c | TestLargeAsynchronousAppendsAreRefused, TestAppendOfKnownLengthIsStoredWholeOrRefused | Subject removed |
+| TestUnlockPublishesNoPartOfAWriteOfUnknownLength | ad31ad7c | No write has an unknown length. TestUnlockPublishesThePrefixOfAWriteThatStalls has the limit for the others | Subject removed |
+| TestMayDescend | 3760d84c | The guess of descent is gone. Its check of a kernel without `children` files is TestListDescendantsWithoutChildrenFiles | Restored |
+| TestRefusalsForALostLock | 3760d84c | The checker's excuse for these refusals is gone | Subject removed |
+| TestOrphanOfALockHolderChangesNothing | 3760d84c | An orphan with the descriptor is killed: TestOnlyHoldersOfALostLockAndTheirDescendantsAreKilled. One without it was refused, and now continues, as on ext4 (L5) | Weaker |
+| TestOrphanOfALockHolderOfAKilledNodeChangesNothing | 3760d84c | As above. Restored for a node that dies with its watchdog: TestDescendantOfAHolderOfANodeKilledWithItsWatchdogChangesNothing | Weaker |
+| TestHolderOfALostLockExecutesPrograms | 3760d84c | TestHolderOfALostLockIsKilledDuringAnExecve | As strict |
+| TestOrphanedSessionLeaderUnderASubreaperChangesNothing | 3760d84c | TestOrphanedSessionLeaderOutlivesAKilledHolder, with its own control on a local file system (L5) | Other assertion |
+| TestWriteAfterALostLockMarksALogWithUnsyncedWrites | 3760d84c | Same name, for killed holders | Restored |
+| TestWriteAfterALostLockMarksALogWithoutUnsyncedWrites | 3760d84c | Same name, now strict, after a fence, a crash and a stop | Restored |
+| TestSQLiteConnectionOutlivesAnotherLostLock | 3760d84c | Restored under the same name for an unrelated connection. A holder's descendant is now killed, and the test requires that | Weaker |
+| TestHolderOfALostLockCannotMapAFileForWriting | 3760d84c | TestHolderOfALostLockCannotStoreToAMapping; for a surviving holder, TestHolderOfALockOfANodeKilledWithItsWatchdogChangesNothing | As strict |
+| TestFaultAndDirectWriteThroughALostLockFail | 3760d84c | Same name, with both requests pending at the fence | Restored |
+| TestHolderOfALockOfAKilledNodeChangesNothing | 3760d84c | TestHolderOfALockOfANodeKilledWithItsWatchdogChangesNothing has the same assertions. With a live watchdog, the holder is killed | As strict |
+| TestHolderOfAMappedLockOfAKilledNodeChangesNothing | 3760d84c | TestHolderOfALockThatOnlyAMappingKeepsIsKilled. Added: TestDescendantOfTheHeirOfAMappedLockChangesNothing | As strict |
+| TestExitOfAThirdOverlappingNodeKeepsALockValid | 3760d84c | Same name. Its first replacement was removed in c4b83147 | Restored |
+| TestWriteAfterALostLockFailsItsDescriptorAndMarksOnlyAnOutput | 3760d84c | Same name, through the holder's parent. A log with `O_APPEND` now counts as an output | Restored |
+| TestLockHoldersRefusedWriteMarksAFileThatAnotherNodeHasChanged | 3760d84c | Same name. The file of a holder that is killed after its own `fsync` is no longer marked | Restored |
+| TestRestartRefusesOnlyProcessesThatHeldALock | 3760d84c | TestCrashKillsOnlyProcessesThatHeldALock: the same seven cases | As strict |
+| TestRestartRefusesTheHolderOfALockThatWasLostInAFence | 3760d84c | Same name, for a holder that the fence spares | Restored |
+| TestOpenWriterKeyOutlastsEachFlush | de348a10 | TestWriterEntryOutlastsEachFlushOfADuplicate | Restored |
+| TestNewNameFollowsTheDeletionOfTheOpenWriterKey | de348a10 | Restored as TestNewNameFollowsTheRemovalOfTheWriterEntry, but only for a recognized last close; see the findings | Weaker |
+| TestUnwrittenOutputStaysRecordedAsOpenAfterItsLockIsIdle | de348a10 | Same name, for the entry in the record | Restored |
+| TestSharedChangeHasTheOpenWriterKeyUntilClose | de348a10 | TestSharedChangeIsRecordedAsOpenUntilClose. Its truncations are to size 0 or by an appender, which the new rule leaves unfinished | Restored |
+| TestCloseDeletesTheOpenWriterKeyFromAFullStore | de348a10 | Restored as TestReleaseOnAFullStoreRemovesItsEntryOnceThereIsSpace. The removal is now a put, so it waits for space | Weaker |
+| TestStopDeletesOnlyTheOpenWriterKeyOfAReleasedHandle | de348a10 | TestStopMarksNoOutputOfAReleasedHandle | Restored |
+| TestFlushFailsIfAFullStoreKeepsTheWriterUnclean | de348a10 | The close now waits: TestLastCloseWaitsUntilAFullStoreHasRemovedTheEntry | As strict |
+| TestCreateCloseReleaseAndRenameTakeOneStoreRequestEach | de348a10 | TestCreateCloseAndRenameTakeOneStoreRequestEach: same body, 3 requests for 4 | As strict |
+| TestStopAfterTheEndOfTheConnectionMarksOnlyAnOutputWithoutAFlush | de348a10 | Same name | Restored |
+| TestWriteThatTheReserveRefusesMarksTheFile | de348a10 | Same name, now strict. Also TestWriteThatTheReserveRefusesLeavesADatabaseUnmarked | Restored |
+| TestStopPublishesWritesBeforeAMarkWaitsForAPausedNode | de348a10 | TestStopDoesNotWaitForAPausedNode has its assertion | As strict |
+| TestMarkerIsNotCreatedAfterOutputIsLostInAFence | de348a10 | TestOutputBehindAMarkerIsUnreadableAfterAFence: the marker is created, but its output is complete or unreadable | Other assertion |
+| TestWritableDescriptorReportsALossInAFence | de348a10 | Restored under the same name, with each lock. An output fails each `fsync`, but any other file only the first writable one, as on ext4 (W10) | Weaker |
+| TestWritableDescriptorReportsALossInAFenceAfterLaterWrites | de348a10 | TestWritableDescriptorReportsTheLossOfAnOutput has it for an output. For other files: TestFirstSyncReportsAnUnseenLossWhileItsProcessRuns | Weaker |
+| TestJournalReportsALossUnderSQLitesLock | de348a10 | Same name. Its expected failure, a second writable `fsync`, is now the permitted behavior (W10) | Restored |
+| TestCleanStopMarksNoSQLiteFile | de348a10 | TestCleanStopMarksNoIdleSQLiteFile: files with an open transaction may be marked, and must recover | Weaker |
+| TestCleanStopMarksNoCompleteFile | de348a10 | TestCleanStopMarksCompleteFilesThatAreUnfinished asserts the marks, which docs/consistency.md states. The remote rewrite case has no successor | Other assertion |
+| TestKnownBugNBDServerAdmitsClientWithoutSecret | 05095248 | TestNBDServerRefusesClientWithoutCertificate | As strict |
+| TestKnownBugSwappedPlugsMisdirectAFence | 6db8eb07 | TestSwappedPlugsMisdirectAFence: the fence still misses, but the late write damages no file | Other assertion |
+| TestKnownBugOptionNamedLikeAPathSelectsAnotherDevice | 6db8eb07 | TestOptionNamedLikeAPathSelectsAnotherDevice: likewise | Other assertion |
+| TestKnownBugPathUnderAnotherHostsNameEscapesAFence | 6db8eb07 | TestPathUnderAnotherHostsNameEscapesAFence: likewise | Other assertion |
+| TestKnownBugFencedNodeWritesRightAfterLossOfReservation | 6db8eb07 | TestFencedNodeWritesRightAfterLossOfReservation: likewise | Other assertion |
+| TestKnownBugIndistinguishableCloneUndoesFence | 6db8eb07 | TestIndistinguishableCloneUndoesFence: likewise | Other assertion |
+| TestKnownBugSecondFenceEndsBeforeThePreemptionOfALostFencerHasDrained | 6db8eb07 | TestSecondFenceEndsBeforeThePreemptionOfALostFencerHasDrained: likewise | Other assertion |
+| TestWatchStarvation | 4ea40368 | Same name, for the states of `kernelcall.Progress` | Restored |
+| TestZeroingAfterTheReleaseTimeoutKeepsARemoteWrite | 4ea40368 | That timeout is gone: TestReleaseWaitsForAStarvedExtension | Subject removed |
+| TestHiddenExtensionDoesNotDelayARemoteWrite | 4ea40368 | TestExtensionByAComputingThreadDoesNotDelayARemoteWrite: strict, on mounts, with a limit of 4 s for a simulated 1 s. Hidden callers are refused | As strict |
+| TestFillWaitsForAHolePunchAfterAnyEndOfItsLock | 4ea40368 | TestReleaseWaitsUntilAHolePunchIsApplied and TestFillWaitsForAHolePunchThatOutlastedItsLock lacked the limit on a remote read after a fence: TestHolePunchOfAFencedNodeDelaysOnlyItsOwnFill | Restored |
+| TestReleaseWaitsForAStarvedHolePunch | 4ea40368 | TestReleaseWaitsUntilAHolePunchIsApplied, "starved caller" | As strict |
+| TestLongAnnouncementExtendsTheRecall | 4ea40368 | Announcements are gone: TestTruncationDelaysNoRecallWhileItWaitsForAnAppender | Subject removed |
+| TestAnnouncedTruncationRemovesADelayedAppendRecord | 4ea40368 | TestRestartedTruncationRemovesADelayedAppendRecord: same assertions | As strict |
+| TestAnnouncedTruncationRemovesOnlyEarlierAppends | 4ea40368 | TestRestartedTruncationRemovesOnlyEarlierAppends: the same six cases. An extension now follows the buffered append | As strict |
+| TestAnnouncedTruncationsBesideConcurrentAppends | 4ea40368 | TestRestartedTruncationsBesideConcurrentAppends: same seeds and assertions | As strict |
+| TestFileFenceDetectsEachOtherWriter | df58b97d | The detector is gone, and such a recovery is refused: TestNodeWithoutStampCheckCannotUseAnotherStoreCopy | Subject removed |
+| TestRepairOfASupersededStoreStopsAfterOneChunk | df58b97d | TestRepairOfASupersededStoreWritesNoData allows no write | As strict |
+| TestKnownBugNodeWithoutStampCheckRejoinsAnotherStoreCopy | df58b97d | TestNodeWithoutStampCheckCannotUseAnotherStoreCopy: the recovery is refused without `--assume-fenced`. A running node of 0.3 is not stopped | Other assertion |
+| TestKnownBugFormatMissesAPausedNodeWithoutASlot | df58b97d | TestFormatRefusesAPausedNodeWithoutASlot | As strict |
+| TestCallIsKnownAfterABriefLackOfDescriptors | 0e9c8bcf | TestCallIsKnownAfterALackOfDescriptors: a minute for 0.9 s | As strict |
+| TestLastingLackOfDescriptorsDelaysOnlyTheFirstRead | 0e9c8bcf | The node no longer guesses after a timeout: TestWaitForDescriptorsEndsWithItsContext | Subject removed |
+| TestPreviousABIAppliesOnlyToTheSameProgramCounter | 0e9c8bcf | The cache is gone. Its last assertion is TestCallAtALowAddressIsUnknownWithoutItsABI | Restored |
+| TestHiddenRemovalGetsNoRefusalOfAnotherCall | 0e9c8bcf | TestRemovalGetsNoRefusalOfAnotherCall. The third case applied only to hidden callers | As strict |
+| TestUnmountSucceedsDuringTheRingProbeOfAnUnclonableMount | 0e9c8bcf | Nodes without root are gone, but the fallback remains untested; see the findings. TestUnmountSucceedsDuringTheRingProbe has the usual case | Weaker |
+| TestAppendStaysWholeAfterAFailedReadOfItsFirstCall | 0e9c8bcf | TestAppendStaysWholeAfterAFailedReadOfProc | As strict |
+| TestAppendOfA32BitProgramStaysWholeAfterAFailedOpenOfAuxv | 0e9c8bcf | TestAppendStaysWholeAfterAFailedReadOfProc, with a 32-bit call | As strict |
+| TestAppendAfterEFAULTIsANewCallAfterAFailedOpenOfTheWriteCount | 0e9c8bcf | TestChangedWriteCountEndsAnAppend | As strict |
+| TestMayOverrideAppend | 0e9c8bcf | That guess is gone: TestAppendFlagsOfRingWrites | Subject removed |
+| TestIsAtCurrentPosition | 0e9c8bcf | TestRingWriteAtTheCurrentPositionNeedsAKernelThatAdvancesIt checks the refusal on any kernel | Restored |
+| TestKilledNodeExitsWhileASubmittedAppendWaitsForAnotherMount | 0e9c8bcf | TestKilledNodeExitsWhileASubmittedWriteWaitsForAnotherMount: strict, as an overwrite, because such an append is refused | As strict |
+| TestStalledRingAppendStaysWhole | 0e9c8bcf | Such an append is refused. TestStalledAppendStaysWhole has the same scenario for `write` | Subject removed |
+| TestRingAppendReleasesItsLockAfterAFailedProbe | 0e9c8bcf | TestRingAppendReleasesItsLockWithoutAProbe: same body | As strict |
+| TestAppendOfUnknownLengthAfterAnUnlinkOfAnotherName | 0e9c8bcf | TestFullRingAppendAfterAnUnlinkOfAnotherName: same content, but the second append may be refused and repeated | As strict |
+| TestLargeRingAppendsBesideMmapStayWhole | 0e9c8bcf | TestLargeAsynchronousAppendsAreRefused | Subject removed |
+| TestRingAppendFlagsAreRefusedIfTheyWouldMoveData | 0e9c8bcf | TestAppendFlagsOfRingWrites: `RWF_NOAPPEND` now succeeds at its offset | As strict |
+| TestCloseOfARegisteredFileBesideAReaderPublishesAnOverwrittenEntry | 0e9c8bcf | TestWriteToARegisteredFileWithAnOverwrittenEntryIsRefused had no publication beside a reader: TestCloseOfARegisteredFileBesideAReaderPublishesItsWrites | Restored |
+| TestSynchronousAppendOfUnknownLengthWaitsForASlowReader | 0e9c8bcf | TestSynchronousRingAppendWaitsForASlowReader: same body | As strict |
+| TestKnownBugUnprivilegedRestartExposesTheUnderlyingDirectory | 161fa042 | TestUnprivilegedUserCannotStartANode | Subject removed |
+| TestHandledSignalDoesNotCutAHiddenAppendWithoutAQuorum | 161fa042 | Hidden callers cannot write: TestCallsFromOutsideTheContainerHaveNoEffect | Subject removed |
+| TestOnlyAHiddenOpenBesideARebindingIsAKnownBug | 161fa042 | The tolerance is gone. TestConcurrentCallExcusesNoError requires the violation | Restored |
+| TestHiddenRenamesDoNotStallBesideRemoteMoves | 161fa042 | TestRenamesDoNotStallBesideRemoteMoves: strict, for visible callers, and without the tolerance of `ESTALE` | As strict |
+| TestSendfileHasTheWritesThatAHiddenRenameHasPublished | 161fa042 | TestSendfileHasTheWritesThatARenameHasPublished. Hidden callers cannot rename | As strict |
+| TestInterruptedCloseOfAHiddenCallerOutlastsALongOutage | 161fa042 | Same name. A hidden caller can still close a descriptor that it has received | Restored |
+| TestHiddenBystanderWritesAfterALostLockIsClosed | 161fa042 | Hidden callers cannot open, lock or write: TestCallsFromOutsideTheContainerHaveNoEffect | Subject removed |
+| TestRestoreMarksAnOutputOfAHiddenCallersChild | 161fa042 | As above | Subject removed |
+| TestReadmeNamesEachTestOfAKnownBug | eec1337c | TestKnownIssuesNameEachTestOfAKnownBug | As strict |
+
+## Tests of e4d441f
 
 An independent check read each test and its successors. The cases are: (a) replaced by one as strict, (b) its subject was removed, (c) a check was lost.
 

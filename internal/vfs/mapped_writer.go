@@ -12,9 +12,9 @@ import (
 // version does not answer for a file whose writer has pages in its kernel. That writer sets meta.Inode.WriterHasPages
 // once it has both a page and a handle that allows a writable mapping, and a read, stat or seek on another node then recalls its lock.
 
-// commitWriterHasPages requires the inode's mutex and the exclusive lock. It does nothing unless n.allowsWritableMapping.
+// commitWriterHasPages requires the inode's mutex and the exclusive lock. It does nothing unless n.needsWriterHasPages.
 func (s *session) commitWriterHasPages(n *inode) error {
-	if !n.allowsWritableMapping() {
+	if !n.needsWriterHasPages() {
 		return nil
 	}
 	if s.fs.config.Kernel.HoldConnection(n.GetNumber(), n.mayHaveWritableMapping); n.GetRecord().WriterHasPages {

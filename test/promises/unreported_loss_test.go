@@ -2,7 +2,10 @@ package promises
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -65,6 +70,112 @@ func TestFirstSyncReportsAnUnseenLossWhileItsProcessRuns(t *testing.T) {
 		require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), name)
 	}
 	cluster.Fsck()
+}
+
+// Only a descriptor with O_RDWR can have dirty pages, so a synced appender that outlasts it has nothing to lose.
+func TestFenceReportsNoLossForAnUnmappedFile(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	storeAndSync := func(path string) (mapping []byte, err error) {
+		file := testfs.OpenFile(t, path, unix.O_RDWR)
+		mapping = testfs.MapFile(t, file, len("old"), unix.MAP_SHARED)
+		require.NoError(t, testfs.CopyInKernel(mapping, []byte("new")))
+		err = unix.Msync(mapping, unix.MS_SYNC)
+		require.NoError(t, file.Close())
+		return mapping, err
+	}
+	appenders := map[string]*testfs.Process{}
+	for _, name := range []string{"/unmapped", "/appended", "/mapped"} {
+		testfs.WriteFile(t, a+name, "old")
+		appenders[name] = testfs.OpenInProcess(t, a+name, unix.O_WRONLY|unix.O_APPEND)
+		appenders[name].Require(newWriteCall([]byte(" synced")))
+		appenders[name].Require(fsyncCall)
+	}
+	for name := range appenders {
+		mapping, err := storeAndSync(a + name)
+		require.NoError(t, err)
+		if name == "/mapped" { // This mapping stays, and the store cannot tell it from a dirty one.
+			second := testfs.MapFile(t, testfs.OpenFile(t, a+name, unix.O_RDWR), len("old"), unix.MAP_SHARED)
+			require.NoError(t, testfs.CopyInKernel(make([]byte, len(second)), second))
+		}
+		require.NoError(t, testfs.UnmapFile(mapping))
+	}
+	time.Sleep(time.Second) // munmap does not wait for the RELEASE, and any access by another node would recall the lock.
+	appenders["/appended"].Require(newWriteCall([]byte(" lost")))
+	cluster.GetNode(0).Pause()
+	defer resumeUntilReleased(t, cluster, a)
+
+	for name, expected := range map[string]error{"/unmapped": nil, "/appended": unix.EIO, "/mapped": unix.EIO} {
+		_, err := storeAndSync(b + name)
+		require.Equal(t, expected, err, "first msync of %s", name)
+		_, err = storeAndSync(b + name)
+		require.NoError(t, err, "second msync of %s", name)
+		require.Equal(t, expected, unix.Link(b+name, b+name+".link"), "link of %s", name)
+	}
+	testfs.RequireContent(t, b+"/unmapped", "new synced")
+}
+
+// fsync and O_SYNC finish a descriptor before they return, also in shared append mode.
+func TestFenceReportsNoLossForASyncedAppend(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	mountsByName := map[string][]string{"/exclusive": {a}, "/shared": {b, a}}
+	var paths []string
+	var appenders, synchronousAppenders []*testfs.Process
+	for name, mounts := range mountsByName {
+		paths = append(paths, b+name, b+name+"-synchronous")
+		testfs.WriteFile(t, a+name, "old")
+		testfs.WriteFile(t, a+name+"-synchronous", "old")
+		for _, mount := range mounts {
+			appenders = append(appenders, testfs.OpenInProcess(t, mount+name, unix.O_WRONLY|unix.O_APPEND))
+			synchronousAppenders = append(synchronousAppenders, testfs.OpenInProcess(t, mount+name+"-synchronous", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC))
+		}
+	}
+	for range 10 {
+		for _, appender := range slices.Concat(appenders, synchronousAppenders) {
+			appender.Require(newWriteCall([]byte("line\n")))
+		}
+		for _, appender := range appenders {
+			appender.Require(fsyncCall)
+		}
+	}
+	cluster.GetNode(0).Pause()
+	defer resumeUntilReleased(t, cluster, a)
+	for _, path := range paths {
+		require.NoError(t, testfs.OpenFile(t, path, unix.O_RDWR).Sync(), path)
+	}
+}
+
+// Node 0 is fenced between the last FLUSH and the RELEASE of each file.
+func TestFenceReportsNoLossForAClosedFile(t *testing.T) {
+	t.Parallel()
+	hookDirectory := t.TempDir()
+	hookPath := filepath.Join(hookDirectory, "all", string(hook.BeforeHandleClose))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o755))
+	testfs.WriteFile(t, hookPath, "block")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	a, b := cluster.GetMount(0), cluster.GetMount(1)
+	testfs.WriteFile(t, a+"/written", "new")
+	testfs.WriteFile(t, a+"/mapped", "old")
+	file := testfs.OpenFile(t, a+"/mapped", unix.O_RDWR)
+	mapping := testfs.MapFile(t, file, len("old"), unix.MAP_SHARED)
+	require.NoError(t, testfs.CopyInKernel(mapping, []byte("new")))
+	require.NoError(t, errors.Join(unix.Msync(mapping, unix.MS_SYNC), testfs.UnmapFile(mapping), file.Close()))
+	testfs.WriteFile(t, a+"/opened-twice", "old")
+	require.NoError(t, testfs.OpenFile(t, a+"/opened-twice", unix.O_WRONLY).Sync())
+	file = testfs.OpenFile(t, a+"/opened-twice", unix.O_WRONLY)
+	_, err := file.WriteString("new")
+	require.NoError(t, errors.Join(err, file.Close()))
+	cluster.GetNode(0).Pause()
+	require.NoError(t, os.Remove(hookPath))
+	defer resumeUntilReleased(t, cluster, a)
+
+	require.NoError(t, testfs.OpenFile(t, b+"/written", unix.O_RDWR).Sync())
+	for _, name := range []string{"/mapped", "/opened-twice"} {
+		knownbug.ExpectViolation(t, "E55", "input/output error", testfs.OpenFile(t, b+name, unix.O_RDWR).Sync())
+		require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), "second fsync of %s", name)
+		testfs.RequireContent(t, b+name, "new")
+	}
 }
 
 func TestCrashFailsNoReaderOfALogThatNodesAppendToInTurn(t *testing.T) {

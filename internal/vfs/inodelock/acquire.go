@@ -130,7 +130,7 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 			n.successor.Store(t.GetSuccessor(n.inode))
 		}
 		if isForFill := n.isLockingForFill.Load(); n.inode.GetMode() != metacache.Exclusive { // Another call can have taken the lock, and buffered writes.
-			record.WriterHasPages = (isForFill || n.kernel.HasPages()) && n.handles.AllowsWritableMapping()
+			record.WriterHasPages = (isForFill || n.kernel.HasPages()) && n.handles.NeedsWriterHasPages()
 		}
 		record.Writer, t.KeepsMutex = m.incarnation.ID, true
 		return nil

@@ -30,6 +30,8 @@ import (
 type Handles interface {
 	CountWriters() int
 	AllowsWritableMapping() bool
+	// NeedsWriterHasPages is AllowsWritableMapping without the handles that are closing.
+	NeedsWriterHasPages() bool
 }
 
 // Files has the buffers and running calls of each file.

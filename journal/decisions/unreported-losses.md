@@ -37,6 +37,50 @@ and started without a `PANIC` or an accept, with consistent balances. One run ea
 Where the node cannot tell, the `fsync` fails once: for two losses without an `fsync` between them, for a host that has not come back, and for a file that had writable pages, as LMDB's has.
 A synchronous write, and the `fsync` of an append to a shared log, promise only their own bytes, so they leave the report to a later `fsync`.
 
+## A report without a loss
+
+One run of `TestMixedCallsUnderRandomFaults` got `EIO` for an `msync` on a healthy node, after the fence of a node that had no failed write of that file (E55).
+Its records are gone, so 13 sequences were run on one node before its pause, each followed by an `fsync` and a `link` on another.
+
+| Use before the fence | Before | Now |
+|---|---|---|
+| Synced or closed appends, with an exclusive lock or in shared append mode; a closed `ftruncate` or `write` beside an appender | Success | Not changed |
+| A store, `msync`, `munmap` and `close` | Success | Not changed |
+| The same beside an open, synced `O_WRONLY` appender | **`EIO`** | Success |
+| A store and `msync`, with the mapping kept | `EIO` | `EIO` |
+
+Only the close of the last writable handle released the lock, so the appender kept `WriterHasPages` in the record until another node recalled it. Now the close
+of the last `O_RDWR` handle also releases a lock with that flag. That is the path of a recall: it drops the pages, and leaves the entry of an unfinished appender.
+Clearing only the flag was rejected on paper, because only the drop proves that no page is dirty. `TestFenceReportsNoLossForAnUnmappedFile` fails without the fix.
+It is the likely cause of that run, but not a proven one.
+
+That first fix missed a fill through another handle whose commit of the flag was running during the close, after which the flag stayed until the next recall.
+`TestFillBesideTheLastMappableCloseLeavesNoMappedWriter` showed it in 8 of 66 timings. The close now reads the flag under the inode's mutex, and a fill disregards closing handles.
+That test does not fail without the second part, whose window contains no store request.
+
+E55 stays listed for the time from the return of a `close` until the commit that follows the kernel's RELEASE. `TestFenceReportsNoLossForAClosedFile` blocks that RELEASE.
+
+| Case | Status |
+|---|---|
+| A mapping still exists at the fence | Inherent, and documented as an unfinished update: a store sends no request |
+| The mapping and its descriptor are closed | E55. A release of the lock in the last FLUSH would close it, except beside a concurrent fill. Not built: a FLUSH does not show whether a mapping remains, so `mmap`, a prefetch and `close` would lose their pages |
+| The closing process has another writable descriptor of the file | E55. `/proc` does not show whether that is a duplicate of the closed one. A comparison of the access modes would narrow it; not built |
+| An append that `fsync` or `O_SYNC` has finished | No report, also in shared append mode (`TestFenceReportsNoLossForASyncedAppend`) |
+
+The history checker had required a failed write. That was too strict for a write that runs at the fence and then succeeds in the next incarnation.
+It now also accepts one report for each fence and file, if all of these hold:
+
+- A node's trace has the fence, a recorded fault of that node explains it, and it precedes the report's return.
+- That incarnation had a write of the file in the `mixed` workload that was running at the fence.
+- None of its last writes of the file failed, because a failed one already explains one report.
+
+After a closed write the report stays a violation. It has the message of E55 unless a write of that node which began over 1 s later succeeded before the fence.
+A run may have one such violation as an expected failure; the earlier filter took any `EIO` of a synced write.
+
+A first version accepted a report after any write of that last second, and replaced the row of E55 with a sentence in `docs/posix.md`. It was rejected as a weaker promise:
+nearly every file has such a write at each fence.
+The fences are not in the records, so `history check` still requires a failed write.
+
 ## A log that nodes append to in turn
 
 `echo >> log` on one node after another never had two entries at a time. So each append was an output, and a crash during one failed all readers until an accept.

@@ -21,7 +21,8 @@ Four more properties are checked with them:
   then. The same holds for ESTALE, on an open file that others can remove, and for ENOSPC and a full volume.
   A change may also fail with EIO until the recorder has closed each file whose advisory lock such a fault has ended.
   The loss of a store minority or of another node, a clock jump and a watch fault cause no error, except that each write that a fault
-  has failed may fail one later `fsync` of its file on any node. Every call returns.
+  has failed may fail one later `fsync` of its file on any node. So may each fence, for each `mixed` file that its node
+  [was writing](../decisions/unreported-losses.md#a-report-without-a-loss). Every call returns.
 - EINTR comes only from a wait for a lock, or from a call that was blocked for 20 s, or for 3 s during such a fault.
   `close` takes 27 s more. An interrupted change of names has no effect.
 - When all files have been removed, `statfs` reports as much free space as on the new volume.

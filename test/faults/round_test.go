@@ -122,7 +122,11 @@ func (r *round) finish(auditor *node) []check.Violation {
 	operations = r.addSnapshotAudits(operations)
 	r.operationCount = len(operations)
 	r.t.Logf("%s: %s", r.name, check.FormatSummary(operations))
-	return check.CheckHistory(operations, check.Options{})
+	fences := r.listFences()
+	if len(fences) > 0 {
+		r.t.Logf("%s: fences, as node and nanoseconds: %v", r.name, fences)
+	}
+	return check.CheckHistory(operations, check.Options{Fences: fences})
 }
 
 func (r *round) listRecords() []string {
@@ -131,13 +135,13 @@ func (r *round) listRecords() []string {
 	return paths
 }
 
-const falseLossReport = `mixed write failed with "EIO" although no such fault affected the node (count 1)`
+const falseLossReport = `mixed write failed with "EIO" ` + check.ReportAfterClose + " (count 1)"
 
 // requireCleanEnd fails the test unless the round has no violation and leaves a consistent volume.
 // It then removes the files and the records of the round.
 func (r *round) requireCleanEnd(auditor *node) {
 	for _, violation := range r.finish(auditor) {
-		if violation.Message == falseLossReport && violation.Evidence[0].IsSynced {
+		if violation.Message == falseLossReport {
 			r.falseLossReports = append(r.falseLossReports, errors.New(violation.String()))
 			knownbug.ExpectRareViolations(r.t, "E55", "mixed write failed", 1, r.falseLossReports)
 			continue

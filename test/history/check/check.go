@@ -41,6 +41,8 @@ func newViolation(message string, evidence ...operation) *Violation {
 type Options struct {
 	// HasUnrecordedFaults accepts a fault's errno at any time, not only near a recorded fault.
 	HasUnrecordedFaults bool
+	// Fences has the fences during the history, in any order. Without them, only a failed write explains the report of a loss.
+	Fences []Fence
 }
 
 // objectCheckers return the first violation among the operations of one object, in call order.

@@ -80,13 +80,18 @@ func checkErrors(operations []operation, options Options) []Violation {
 	failures := map[string][]operation{}
 	failed := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.HasFailed() || o.Workload == history.Faults })
 	slices.SortStableFunc(failed, func(x, y operation) int { return cmp.Compare(x.Return, y.Return) })
-	losses := listPossibleLosses(operations, faults, options)
+	runningWrites, closedWrites := listFencedWrites(operations, options.Fences)
+	losses := listPossibleLosses(slices.Concat(listFailedWrites(operations), runningWrites), operations, faults, options)
+	falseLosses := listPossibleLosses(closedWrites, operations, faults, options)
 	for _, o := range failed {
 		reason := explainFailure(o, faults, options)
 		if reason == "" && o.Error == "ESTALE" && !mayFollowRemoval(o, operations) {
 			reason = "although no call removed a file"
 		}
 		if reason != "" && !mayReportMark(o, faults) && !IsReadOfIncompleteOutput(o, operations, faults) && !losses.takeReportedLoss(o) {
+			if falseLosses.takeReportedLoss(o) {
+				reason = ReportAfterClose
+			}
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}

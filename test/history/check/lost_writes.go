@@ -8,7 +8,7 @@ import (
 	"github.com/leasefs/leasefs/test/history"
 )
 
-// possibleLoss is a write that failed during a fault of its node. An fsync of its file on any node may report it.
+// possibleLoss is a write that failed during a fault of its node, or a result of listFencedWrites. An fsync of its file on any node may report it.
 type possibleLoss struct {
 	operation
 	// deadline is the latest Call of that fsync.
@@ -23,18 +23,21 @@ func getFileName(o operation) string {
 	return name
 }
 
-// listPossibleLosses ends each loss with the first successful fsync that began after its node had recovered.
-func listPossibleLosses(operations, faults []operation, options Options) (losses possibleLosses) {
+func listFailedWrites(operations []operation) []operation {
+	return slices.DeleteFunc(selectOperations(operations, history.Write, history.Commit), func(o operation) bool {
+		return !o.HasFailed() || o.Error == quotaExceeded
+	})
+}
+
+// listPossibleLosses ends the loss of each of writes with the first successful fsync that began after its node had recovered.
+func listPossibleLosses(writes, operations, faults []operation, options Options) (losses possibleLosses) {
 	syncsByFile := map[string][]*operation{}
 	for index, o := range operations {
 		if o.IsSynced && !o.HasFailed() {
 			syncsByFile[getFileName(o)] = append(syncsByFile[getFileName(o)], &operations[index])
 		}
 	}
-	for _, o := range operations {
-		if !o.HasFailed() || o.Error == quotaExceeded || (o.Action != history.Write && o.Action != history.Commit) {
-			continue
-		}
+	for _, o := range writes {
 		var recoveredAt int64
 		if options.HasUnrecordedFaults {
 			recoveredAt = history.Never

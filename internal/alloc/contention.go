@@ -3,7 +3,9 @@ package alloc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -24,6 +26,30 @@ const (
 	// compactionLifetime is how long after the last shared append a compaction that has lost its race may still own areas.
 	compactionLifetime = 30 * time.Second
 )
+
+// ErrContended is a syscall.ENOSPC after one wait for reclamation, on a volume whose unreferenced blocks suffice.
+var ErrContended = fmt.Errorf("other writers have reserved the free blocks: %w", syscall.ENOSPC)
+
+// ExtendUnlessContended is Extend that returns ErrContended once this or an earlier wait of the node is being repeated.
+func (r *Reservation) ExtendUnlessContended(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
+	if r.TryExtend(blockCount) {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, shortagePoll) == nil {
+			if r.allocator.isContended.Load() {
+				cancel(ErrContended)
+			}
+		}
+	}()
+	err := r.Extend(ctx, blockCount, writeStart)
+	if err != nil && errors.Is(context.Cause(ctx), ErrContended) {
+		return ErrContended
+	}
+	return err
+}
 
 // blockCensus is the use of the volume's blocks at the last merge, and the work that frees more.
 type blockCensus struct {

@@ -59,8 +59,8 @@ func (f fileHooks) CommitPublication(operation *kv.Operation, change txn.Change,
 	return f.session.subscriptions.CommitPublication(operation, change, next)
 }
 
-func (f fileHooks) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
-	return f.session.appendLog.EndSharedAppend(ctx, n)
+func (f fileHooks) EndSharedAppend(ctx context.Context, n *metacache.Inode, releaseTickets func()) error {
+	return f.session.appendLog.EndSharedAppend(ctx, n, releaseTickets)
 }
 
 func (f fileHooks) StartPublication(t *txn.Transaction) namespace.Publication {

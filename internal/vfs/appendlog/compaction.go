@@ -35,8 +35,7 @@ const (
 	compactionSpaceShare = 4
 	// maxCompactionFailures bounds the consecutive ENOSPC results of compactions for which the volume has free blocks.
 	maxCompactionFailures = 4
-	// compactionRetryTimeout also ends them. The allocator has by then repeated its own wait, and the caller's ticket can be what
-	// keeps other nodes from publishing the data for which they have reserved the blocks.
+	// compactionRetryTimeout also ends them. The allocator has by then repeated its own wait.
 	compactionRetryTimeout = 25 * time.Second
 )
 
@@ -106,21 +105,39 @@ func (l *Log) CloseGate(n *metacache.Inode) error {
 }
 
 // EndSharedAppend returns once all appends to a file are compacted, and its remembered record is recent.
-func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
+//
+// The caller has a ticket, behind which appenders can be queued that have reserved the blocks which the compaction needs. So a
+// wait for contended blocks follows a call of releaseTicket, and the result is then kv.ErrConflict instead of a further compaction.
+// An appender passes nil, and gets alloc.ErrContended joined with ErrSharedAppend instead of that wait. Its publication then reopens the gate.
+func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode, releaseTicket func()) error {
+	hasTicket := true
+	reserveBlocks := func(reservation *alloc.Reservation, blockCount uint64) error {
+		start := l.incarnation.Now()
+		if hasTicket {
+			if err := reservation.ExtendUnlessContended(ctx, blockCount, start); !errors.Is(err, alloc.ErrContended) || releaseTicket == nil {
+				return err
+			}
+			releaseTicket()
+			hasTicket = false
+		}
+		return reservation.Extend(ctx, blockCount, start)
+	}
 	for failureCount, deadline := 0, l.incarnation.Now()+compactionRetryTimeout; ; {
 		v, err := l.config.Table.ReadView(ctx, n, 0, 0)
-		if err != nil || !v.Record.SharedAppend {
+		if err != nil || (!v.Record.SharedAppend && hasTicket) {
 			return err
 		}
 		if v.IsGateOpen {
 			err = l.CloseGate(n)
 		}
 		if err == nil {
-			_, err = l.Compact(ctx, n)
+			_, err = l.compactOldestAppends(ctx, n, reserveBlocks)
 		}
-		if errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, alloc.ErrContended) {
+			return errors.Join(ErrSharedAppend, err)
+		} else if errors.Is(err, syscall.ENOSPC) {
 			if latest, readErr := l.config.Table.ReadView(ctx, n, 0, 0); readErr == nil && latest.Record.Revision != v.Record.Revision {
-				continue // Another node's compaction has used the free blocks.
+				err = kv.ErrConflict // Another node's compaction has used the free blocks.
 			} else if failureCount++; failureCount < maxCompactionFailures && l.incarnation.Now() < deadline && l.hasSpaceForCompaction(ctx, v) {
 				// Another compaction has allocated them, or its node owns their area. An immediate attempt would share the failed wait.
 				if err := wait.Sleep(ctx, alloc.OwnerWaitLifetime+compactionInterval); err != nil {
@@ -133,6 +150,8 @@ func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
 		}
 		if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
+		} else if !hasTicket {
+			return kv.ErrConflict
 		}
 	}
 }
@@ -141,6 +160,14 @@ func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
 // Compacting the last append after the gate has closed ends shared append mode. Any node may compact,
 // because the inode's revision admits one at a time.
 func (l *Log) Compact(ctx context.Context, n *metacache.Inode) (*metacache.View, error) {
+	return l.compactOldestAppends(ctx, n, func(reservation *alloc.Reservation, blockCount uint64) error {
+		return reservation.Extend(ctx, blockCount, l.incarnation.Now())
+	})
+}
+
+// compactOldestAppends is Compact. It calls reserveBlocks once for all its blocks, because concurrent compactions that
+// each kept a part of the free blocks while they waited for the rest would all fail.
+func (l *Log) compactOldestAppends(ctx context.Context, n *metacache.Inode, reserveBlocks func(*alloc.Reservation, uint64) error) (*metacache.View, error) {
 	hold := l.config.Horizon.Acquire()
 	releaseHold := sync.OnceFunc(func() { l.config.Horizon.Release(hold) })
 	defer releaseHold()
@@ -164,9 +191,10 @@ func (l *Log) Compact(ctx context.Context, n *metacache.Inode) (*metacache.View,
 	if releaseHold(); err != nil {
 		return nil, err
 	}
+	reserveOnce := sync.OnceValue(func() error { return reserveBlocks(&b.Reservation, countCompactionBlocks(v.Record, compacted)) })
 	for remaining := chunks; len(remaining) > 0; {
 		count := countChunksWithin(remaining, compactionReadBlocks)
-		if err := l.copyToEnd(ctx, v, b, remaining[:count]); err != nil {
+		if err := l.copyToEnd(ctx, v, b, remaining[:count], reserveOnce); err != nil {
 			return nil, err
 		}
 		remaining = remaining[count:]
@@ -206,8 +234,16 @@ func (l *Log) selectFittingAppends(ctx context.Context, v *metacache.View) ([]me
 // hasSpaceForCompaction reports whether the free blocks of the volume suffice for the oldest append of v.
 func (l *Log) hasSpaceForCompaction(ctx context.Context, v *metacache.View) bool {
 	usage, err := alloc.ReadUsage(ctx, l.incarnation.Client)
-	return err == nil && len(v.Appends) > 0 &&
-		usage.UsedBlocks+meta.CountBlocks(int(v.Record.Size%meta.ChunkSize+v.Appends[0].CountBytes())) <= usage.TotalBlocks
+	return err == nil && len(v.Appends) > 0 && usage.UsedBlocks+countCompactionBlocks(v.Record, v.Appends[:1]) <= usage.TotalBlocks
+}
+
+// countCompactionBlocks returns the blocks for a copy of appends and of the last chunk of record.
+func countCompactionBlocks(record *meta.Inode, appends []meta.Append) uint64 {
+	length := record.Size % meta.ChunkSize
+	for _, appended := range appends {
+		length += appended.CountBytes()
+	}
+	return meta.CountBlocks(int(length))
 }
 
 // countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.
@@ -235,8 +271,8 @@ func (l *Log) holdView(ctx context.Context, v *metacache.View) (alloc.Hold, erro
 	return hold, nil
 }
 
-// copyToEnd holds the horizon only while it reads, because a write may wait for freed space.
-func (l *Log) copyToEnd(ctx context.Context, v *metacache.View, b *writeback.Buffer, chunks []meta.Chunk) error {
+// copyToEnd holds the horizon only while it reads, because prepareWrites may wait for freed space.
+func (l *Log) copyToEnd(ctx context.Context, v *metacache.View, b *writeback.Buffer, chunks []meta.Chunk, prepareWrites func() error) error {
 	hold, err := l.holdView(ctx, v)
 	if err != nil {
 		return err
@@ -244,6 +280,9 @@ func (l *Log) copyToEnd(ctx context.Context, v *metacache.View, b *writeback.Buf
 	contents, err := l.config.Reader.ReadChunks(ctx, v.Record.Number, chunks)
 	l.config.Horizon.Release(hold)
 	defer contents.Release()
+	if err == nil {
+		err = prepareWrites()
+	}
 	for index := 0; index < len(contents.Data) && err == nil; index++ {
 		err = b.Write(ctx, b.Record.Size, contents.Data[index])
 	}

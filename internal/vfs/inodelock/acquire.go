@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -36,7 +37,8 @@ func (m *Manager) lockSharedWithTicket(ctx context.Context, n *File) error {
 	if err != nil {
 		return err
 	}
-	if err = m.config.AppendLog.EndSharedAppend(ctx, n.inode); err == nil {
+	releaseTicket := sync.OnceFunc(ticket.Release)
+	if err = m.config.AppendLog.EndSharedAppend(ctx, n.inode, releaseTicket); err == nil {
 		err = m.config.Cache.LockInode(ctx, n.inode)
 	}
 	if err == nil {
@@ -48,7 +50,7 @@ func (m *Manager) lockSharedWithTicket(ctx context.Context, n *File) error {
 		}
 	}
 	if err != nil {
-		ticket.Release()
+		releaseTicket()
 	} else {
 		ticket.MarkConsumed()
 	}
@@ -112,6 +114,7 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 		}
 		record := records[0]
 		if record.SharedAppend {
+			t.CanSkipCompaction = isForAppend
 			return t.RequestEndOfSharedAppend(n.inode)
 		}
 		startsSharedAppend = isForAppend && t.WasContested() && n.inode.GetMode() == metacache.Unlocked && !n.HasPageLock() && !record.HasExcessExtentBlocks() &&

@@ -51,8 +51,9 @@ type Files interface {
 
 	// CommitPublication is CommitChanges and NoteVersion for CommitRecord.
 	CommitPublication(operation *kv.Operation, change Change, next *meta.Inode) (Revision, error)
-	// EndSharedAppend runs between two attempts, and returns once all appends to n are compacted.
-	EndSharedAppend(ctx context.Context, n *metacache.Inode) error
+	// EndSharedAppend runs between two attempts, and returns once all appends to n are compacted. Before a wait for contended
+	// blocks it calls releaseTickets, and can then return kv.ErrConflict. If that is nil, it returns alloc.ErrContended instead.
+	EndSharedAppend(ctx context.Context, n *metacache.Inode, releaseTickets func()) error
 }
 
 // Config is the dependencies of a Manager.

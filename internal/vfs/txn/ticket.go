@@ -97,7 +97,13 @@ func (t *Transaction) waitForTickets(inodes []*metacache.Inode) error {
 	}
 	if n := t.compactionTarget; n != nil {
 		t.compactionTarget = nil
-		return t.manager.files.EndSharedAppend(t.ctx, n)
+		releaseTickets := t.ReleaseTickets
+		if t.CanSkipCompaction {
+			releaseTickets = nil
+		}
+		if err := t.manager.files.EndSharedAppend(t.ctx, n, releaseTickets); !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
 	}
 	return nil
 }

@@ -58,12 +58,16 @@ func (c *client) storeToMapping(f *openFile) {
 	if isBeyondEnd || result == interrupted {
 		return
 	}
-	storedAt, isReportedAsHole := write.Return, false
+	storedAt, isReportedAsHole, incarnationID := write.Return, false, f.incarnation.Load()
+	c.unsavedStores.addCount(incarnationID, 1)
 	if c.waitBetweenCalls(); c.isSequential {
 		c.useOnRandomNode(f, func(other *openFile) { isReportedAsHole = c.inspectDirtyPage(other, page) })
 	}
 	f.hasFailed = f.classify(f.kernel.syncPage(page), write) == failed || f.hasFailed
-	if c.saveWrites(f, []*model.FileOperation{write}) == succeeded && c.isSequential {
+	if c.saveWrites(f, []*model.FileOperation{write}) != succeeded {
+		return
+	}
+	if c.unsavedStores.addCount(incarnationID, -1); c.isSequential {
 		// A store that is not lost is visible at once.
 		if write.Return = storedAt; isReportedAsHole {
 			c.failf("file %x had no blocks after a store at offset %d", f.inode, page.offset)

@@ -40,6 +40,8 @@ type simulation struct {
 	monitor
 	injector
 
+	unsavedStores unsavedStores
+
 	// grace is membership.Config.Grace. With the long one, only a wait or an exit ends a lease.
 	grace   time.Duration
 	volume  meta.Volume
@@ -120,8 +122,8 @@ func (s *simulation) runRound(administrator *kv.Client) {
 		s.runUntilDone("the clients' calls", clients.Wait)
 	})
 	s.waitUntil(s.describeUnfinishedRecovery)
-	if members := s.listMembers(); !isDisruptive && !slices.Equal(members, membersBefore) {
-		s.failf("the members changed from %v to %v without a fault that can end an incarnation", membersBefore, members)
+	if !isDisruptive {
+		s.checkMembersKept(membersBefore)
 	}
 	if s.random.DrawBool(0.3) {
 		s.waitForHorizons(administrator)

@@ -35,16 +35,27 @@ func (c *client) readTree() {
 		if c.readXattr(attributes.Inode); attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 			return
 		}
-		if c.tryReadFile(attributes.Inode) {
-			return
-		}
-		// The published bytes of an incomplete file must match the model too.
-		err := c.current.fs.RemoveXattr(context.Background(), attributes.Inode, meta.LostWritesXattr, nil)
-		c.requireNoError(err, fmt.Sprintf("accept of the unreadable file %x", attributes.Inode))
-		if !c.tryReadFile(attributes.Inode) {
-			c.failf("file %x is unreadable after its accept", attributes.Inode)
+		if err := c.verifyFile(attributes.Inode); c.isRetainedStore(err) {
+			c.verifyOnOtherNode(attributes.Inode)
+		} else {
+			c.requireNoError(err, "verification")
 		}
 	})
+}
+
+// verifyFile reads all data of a file. It returns the error of the accept that follows a failed read.
+func (c *client) verifyFile(inode uint64) error {
+	if c.tryReadFile(inode) {
+		return nil
+	}
+	// The published bytes of an incomplete file must match the model too.
+	if err := c.current.fs.RemoveXattr(context.Background(), inode, meta.LostWritesXattr, nil); err != nil {
+		return fmt.Errorf("accept of the unreadable file %x: %w", inode, err)
+	}
+	if !c.tryReadFile(inode) {
+		c.failf("file %x is unreadable after its accept", inode)
+	}
+	return nil
 }
 
 // tryReadFile reports whether the open and all reads have succeeded.

@@ -43,6 +43,8 @@ type injector struct {
 	rareLoss, frequentLoss      condition
 	pauses                      pauseSchedule
 	hadDisruption, hadFullStore atomic.Bool
+	// isRoundDisruptive is set once the current round has had a disruptive fault.
+	isRoundDisruptive atomic.Bool
 }
 
 // fault is injected by a function that returns when the fault is over.
@@ -109,7 +111,8 @@ func (n *node) revokeLease() {
 }
 
 // injectFaults runs workload under faults, and returns when both are over.
-func (s *simulation) injectFaults(workload func()) (isDisruptive bool) {
+func (s *simulation) injectFaults(workload func()) {
+	s.isRoundDisruptive.Store(false)
 	ctx, stop := context.WithCancel(context.Background())
 	allowsDisruption := s.random.DrawBool(0.7)
 	var injections sync.WaitGroup
@@ -124,7 +127,7 @@ func (s *simulation) injectFaults(workload func()) (isDisruptive bool) {
 			}
 			duration := s.random.DrawDuration(300*time.Millisecond, 15*time.Second)
 			if f.isDisruptive {
-				isDisruptive = true
+				s.isRoundDisruptive.Store(true)
 				s.hadDisruption.Store(true)
 			}
 			s.logf("FAULT %s on node%d for %s", f.name, n.index, duration)
@@ -135,5 +138,4 @@ func (s *simulation) injectFaults(workload func()) (isDisruptive bool) {
 	stop()
 	s.runUntilDone("a restart", injections.Wait)
 	s.waitUntil(s.describeLongPauses)
-	return isDisruptive
 }

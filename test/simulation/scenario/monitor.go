@@ -62,7 +62,9 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 		case meta.ClassMember:
 			s.isMember[number] = !change.IsDelete
 		case meta.ClassAlive:
-			s.isAlive[number] = !change.IsDelete
+			if s.isAlive[number] = !change.IsDelete; change.IsDelete {
+				s.noteLeaseEnd(number)
+			}
 		case meta.ClassSilence:
 			if !change.IsDelete && meta.IsSilenceConfirmed(pair) {
 				s.checkValidityHasEnded(number, "its silence was confirmed")

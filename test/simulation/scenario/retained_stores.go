@@ -12,6 +12,8 @@ import (
 type unsavedStores struct {
 	mutex  sync.Mutex
 	counts map[uint64]int
+	// evicted has the incarnations that retained such a store when their lease ended.
+	evicted []uint64
 }
 
 func (u *unsavedStores) addCount(incarnationID uint64, delta int) {
@@ -29,12 +31,33 @@ func (s *simulation) mayRetainStore(incarnationID uint64) bool {
 	return s.isVolumeSmall && s.unsavedStores.counts[incarnationID] > 0
 }
 
-// checkMembersKept fails the run if an incarnation that cannot have retained a store has ended since membersBefore was listed.
+// noteLeaseEnd runs during the commit that ends the lease of incarnationID. It does not inspect a node after a disruptive fault,
+// because a paused goroutine can then hold the mutex of the inode table.
+func (s *simulation) noteLeaseEnd(incarnationID uint64) {
+	if s.isRoundDisruptive.Load() || !s.mayRetainStore(incarnationID) {
+		return
+	}
+	for _, n := range s.nodes {
+		if p := n.process.Load(); p != nil && p.incarnation.Load() == incarnationID && p.fs.HasRetainedWrites() {
+			s.unsavedStores.mutex.Lock()
+			s.unsavedStores.evicted = append(s.unsavedStores.evicted, incarnationID)
+			s.unsavedStores.mutex.Unlock()
+		}
+	}
+}
+
+func (u *unsavedStores) wasEvicted(incarnationID uint64) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return slices.Contains(u.evicted, incarnationID)
+}
+
+// checkMembersKept fails the run if an incarnation without a retained store has ended since membersBefore was listed.
 func (s *simulation) checkMembersKept(membersBefore []uint64) {
 	members := s.listMembers()
 	lastID := slices.Max(membersBefore)
 	for id := range slices.Max(members) + 1 {
-		if (id > lastID || slices.Contains(membersBefore, id)) && !slices.Contains(members, id) && !s.mayRetainStore(id) {
+		if (id > lastID || slices.Contains(membersBefore, id)) && !slices.Contains(members, id) && !s.unsavedStores.wasEvicted(id) {
 			s.failf("the members changed from %v to %v without a fault that can end incarnation %d", membersBefore, members, id)
 		}
 	}

@@ -118,11 +118,11 @@ func (s *simulation) runRound(administrator *kv.Client) {
 	for _, c := range s.clients {
 		clients.Go(c.runActions)
 	}
-	isDisruptive := s.injectFaults(func() {
+	s.injectFaults(func() {
 		s.runUntilDone("the clients' calls", clients.Wait)
 	})
 	s.waitUntil(s.describeUnfinishedRecovery)
-	if !isDisruptive {
+	if !s.isRoundDisruptive.Load() {
 		s.checkMembersKept(membersBefore)
 	}
 	if s.random.DrawBool(0.3) {

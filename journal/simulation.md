@@ -111,6 +111,9 @@ mechanism. The reply deadline acts in `fusefs`, whose unit test covers it with a
   the machine. The search now has a step budget, and a worker a memory limit. A history that exceeds
   the budget is counted as inconclusive, and the test fails above 2% of seeds plus 10.
 - The monitor decodes records with the product's code, so it could pause inside the store's mutex.
+- Three checks rejected documented behavior. A truncation behind a hung disk gives `EIO` after 20 s (seed 6546 at bca7d039). A node with a
+  retained store to a mapping is evicted (899 at d9044f4d), and cannot seek in that file (7816 at bca7d039). A first correction accepted the end
+  of any incarnation with an unsaved store; the monitor now also requires retained writes at the commit that ends its lease.
 
 ## Not simulated
 

@@ -76,6 +76,11 @@ hook was.
 The last is a limit of copying folds. Because of it, runs on a small volume remove all files before
 the check for leftover keys.
 
+A profile with more writes and page faults found a starved append (1 of 2,500 seeds). The appender started shared append mode with each ticket, and the next
+node in the queue closed the gate during its disk write. In `TestAppendIsNotStarvedByLockRequestsThatCloseItsGate` the append returned only when the other
+writers stopped, after 29 s. A publication now takes the exclusive lock after three such conflicts, and the append takes 1.3 s. One conflict is not enough
+reason, because each exclusive request closes the gate for all other appenders.
+
 ## The long run
 
 100,000 seeds take 18 minutes on 8 cores.

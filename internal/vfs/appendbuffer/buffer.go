@@ -143,6 +143,10 @@ func (b *Buffer) dropData(dirtyBytes *atomic.Int64) {
 	b.isPending.Store(false)
 }
 
+// maxGateConflicts is how often the gate may close during the disk write of one publication, which then takes the exclusive
+// lock. An appender leaves the lock's queue in shared append mode, so repeated lock requests of other nodes would starve it.
+const maxGateConflicts = 3
+
 // commitAppends adds data to the end of the file: as an append record while the gate is open, and
 // otherwise under the exclusive lock.
 func (a *Appender) commitAppends(b *Buffer, data []byte, reservation *alloc.Reservation) error {
@@ -150,7 +154,7 @@ func (a *Appender) commitAppends(b *Buffer, data []byte, reservation *alloc.Rese
 	if err := a.limitUncompactedAppends(ctx, b); err != nil {
 		return err
 	}
-	for isGateOpen := a.isGateLikelyOpen(ctx, b); ; isGateOpen = true {
+	for isGateOpen, conflictCount := a.isGateLikelyOpen(ctx, b), 0; ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
 		mayShare := !acl.HasPrivileges(b.inode.GetRecord())
 		if mayShare && isGateOpen {
@@ -167,8 +171,13 @@ func (a *Appender) commitAppends(b *Buffer, data []byte, reservation *alloc.Rese
 			if !errors.Is(err, kv.ErrConflict) {
 				return err
 			}
+			conflictCount++
+			mayShare = conflictCount < maxGateConflicts
 		}
-		if err := a.appendExclusively(ctx, b, data, reservation, mayShare); !errors.Is(err, appendlog.ErrSharedAppend) {
+		err := a.appendExclusively(ctx, b, data, reservation, mayShare)
+		if conflictCount >= maxGateConflicts && retention.Classify(err) == retention.NoBlocks {
+			conflictCount = 0 // Only the lock needs a compaction; an append record has its blocks.
+		} else if !errors.Is(err, appendlog.ErrSharedAppend) {
 			return err
 		}
 	}

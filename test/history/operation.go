@@ -151,6 +151,8 @@ type Operation struct {
 	Answer string `json:"answer,omitempty"`
 	// Error is any other failure. The call may or may not take effect, at any later time.
 	Error string `json:"error,omitempty"`
+	// CloseError is the errno of the close that has followed a write's EDQUOT in the same operation.
+	CloseError string `json:"close_error,omitempty"`
 }
 
 // Entry is one line of a directory listing.

@@ -298,6 +298,8 @@ func TestCheckErrors(t *testing.T) {
 		"ENOSPC with free space":           {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
 		"EDQUOT at a limit":                {[]operation{limit, {Error: quotaExceeded}}, ""},
 		"EDQUOT without a limit":           {[]operation{fault, {Error: quotaExceeded}}, "no such fault"},
+		"failed close after EDQUOT":        {[]operation{limit, {Error: quotaExceeded, CloseError: "EIO"}}, "close failed with \"EIO\""},
+		"EDQUOT before a fence":            {[]operation{limit, fault, {Error: quotaExceeded, CloseError: "EIO", OpenedAt: 1}}, ""},
 		"EIO at a limit":                   {[]operation{limit, failure}, "no such fault"},
 		"short append after a fault":       {[]operation{fault, shortAppend}, ""},
 		"short append without a fault":     {[]operation{shortAppend}, "no such fault"},

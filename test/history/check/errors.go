@@ -79,6 +79,12 @@ func checkErrors(operations []operation, options Options) []Violation {
 	faults := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return o.Workload != history.Faults })
 	failures := map[string][]operation{}
 	failed := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.HasFailed() || o.Workload == history.Faults })
+	for _, o := range failed {
+		if o.CloseError != "" { // It needs a fault of its own.
+			o.Action, o.Error = history.Close, o.CloseError
+			failed = append(failed, o)
+		}
+	}
 	slices.SortStableFunc(failed, func(x, y operation) int { return cmp.Compare(x.Return, y.Return) })
 	runningWrites, closedWrites := listFencedWrites(operations, options.Fences)
 	losses := listPossibleLosses(slices.Concat(listFailedWrites(operations), runningWrites), operations, faults, options)

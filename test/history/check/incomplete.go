@@ -41,8 +41,11 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 	})
 }
 
-func isFailedWrite(o operation) bool {
-	return o.Action == history.Write && o.HasFailed() && o.Error != quotaExceeded
+func isFailedWrite(o operation) bool { return o.Action == history.Write && mayHaveFailedDescriptor(o) }
+
+// mayHaveFailedDescriptor is false after EDQUOT, unless the close of that descriptor has failed too.
+func mayHaveFailedDescriptor(o operation) bool {
+	return o.HasFailed() && (o.Error != quotaExceeded || o.CloseError != "")
 }
 
 // isSharedLogAt reports whether the appending node of file has changed twice before deadline. A writer that opens the log after

@@ -18,11 +18,17 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	auditCheck := withAudit(withFailure(newOperation(history.Versions, history.CheckReadable, "")))
 	record, logRead := newOperation(history.Appends, history.Write, ""), withFailure(withNode(newOperation(history.Appends, history.Read, ""), 1))
 	fault := operation{Workload: history.Faults, Action: "kill_node"}
+	refusedWrite := write
+	refusedWrite.Error = quotaExceeded
+	unclosedWrite := refusedWrite
+	unclosedWrite.CloseError = "EIO"
 	for name, testCase := range map[string]struct {
 		operations []operation
 		isAllowed  bool
 	}{
 		"failed write":                 {[]operation{withFailure(write), read}, true},
+		"EDQUOT":                       {[]operation{refusedWrite, fault, read}, false},
+		"EDQUOT and a failed close":    {[]operation{unclosedWrite, read}, true},
 		"acknowledged write":           {[]operation{write, fault, read}, false},
 		"failed write of another file": {[]operation{write, withFailure(newOperation(history.Durable, history.Write, "b")), read}, false},
 		"failed append to a new log":   {[]operation{record, withNode(record, 1), withFailure(record), logRead}, true},

@@ -25,7 +25,7 @@ func getFileName(o operation) string {
 
 func listFailedWrites(operations []operation) []operation {
 	return slices.DeleteFunc(selectOperations(operations, history.Write, history.Commit), func(o operation) bool {
-		return !o.HasFailed() || o.Error == quotaExceeded
+		return !mayHaveFailedDescriptor(o)
 	})
 }
 

@@ -119,7 +119,12 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call})
 			return err
 		}
-		return cmp.Or(call(fd, result), unix.Close(fd))
+		err, closeErr := call(fd, result), unix.Close(fd)
+		var closeErrno unix.Errno
+		if errors.Is(err, unix.EDQUOT) && errors.As(closeErr, &closeErrno) {
+			result.CloseError = unix.ErrnoName(closeErrno)
+		}
+		return cmp.Or(err, closeErr)
 	})
 }
 

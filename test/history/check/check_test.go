@@ -300,6 +300,7 @@ func TestCheckErrors(t *testing.T) {
 		"EDQUOT without a limit":           {[]operation{fault, {Error: quotaExceeded}}, "no such fault"},
 		"failed close after EDQUOT":        {[]operation{limit, {Error: quotaExceeded, CloseError: "EIO"}}, "close failed with \"EIO\""},
 		"EDQUOT before a fence":            {[]operation{limit, fault, {Error: quotaExceeded, CloseError: "EIO", OpenedAt: 1}}, ""},
+		"failed close of a log":            {[]operation{limit, {Workload: history.SplitAppends, Action: history.Write, Object: "log", Error: quotaExceeded, CloseError: "EIO"}}, "close failed"},
 		"EIO at a limit":                   {[]operation{limit, failure}, "no such fault"},
 		"short append after a fault":       {[]operation{fault, shortAppend}, ""},
 		"short append without a fault":     {[]operation{shortAppend}, "no such fault"},

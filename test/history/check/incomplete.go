@@ -15,7 +15,7 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 	if isImmutable || !failure.IsAudit {
 		actions = append(actions, history.Read, history.Stat, history.Close)
 	}
-	if failure.Error != "EIO" || !slices.Contains(actions, failure.Action) || failure.Name == "stat" || (isImmutable && failure.Action != history.Read) {
+	if failure.Error != "EIO" || failure.CloseError != "" || !slices.Contains(actions, failure.Action) || failure.Name == "stat" || (isImmutable && failure.Action != history.Read) {
 		return false
 	}
 	file := getFileName(failure)

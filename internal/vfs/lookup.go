@@ -37,7 +37,11 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 		if err := n.creation.Load().WaitForOutcome(ctx); err != nil {
 			return Attributes{}, err
 		}
-		if isCached, err := s.inodeLocks.LockIfCached(ctx, &n.lock); err != nil {
+		if isRetained, err := s.appender.TryPublish(ctx, &n.appends); err != nil {
+			return Attributes{}, err
+		} else if isRetained { // The size under a lock or lease lacks these appends.
+			return s.lookUpUncached(ctx, key, prefetched)
+		} else if isCached, err := s.metadata.LockIfCached(ctx, &n.Inode); err != nil {
 			return Attributes{}, err
 		} else if isCached && key.IsNameOf(n.GetRecord()) {
 			return s.getCachedAttributesAndUnlock(n), nil
@@ -54,6 +58,11 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 	} else if s.metadata.IsKnownAbsent(key) {
 		return Attributes{}, syscall.ENOENT
 	}
+	return s.lookUpUncached(ctx, key, prefetched)
+}
+
+// lookUpUncached repeats lookupFresh if the entry's inode is removed during the call.
+func (s *session) lookUpUncached(ctx context.Context, key metacache.NameKey, prefetched metacache.PrefetchedName) (Attributes, error) {
 	for ; ; prefetched = (metacache.PrefetchedName{}) {
 		if attributes, err := s.lookupFresh(ctx, key, prefetched); !metacache.IsGone(err) {
 			return attributes, err

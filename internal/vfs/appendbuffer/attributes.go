@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
-	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
 // Once shared append mode has ended, buffered appends need the exclusive lock. Its holder can keep that until this node has
@@ -30,11 +29,13 @@ func (a *Appender) GetAttributesForRefresh(ctx context.Context, b *Buffer) (meta
 	if !b.isPending.Load() {
 		return a.files.GetAttributesWithoutAppends(ctx, b.inode)
 	}
-	published := make(chan error, 1)
+	published, isRetained := make(chan error, 1), false
 	a.config.Table.Retain(b.inode)
 	a.config.Tasks.Go(func() {
 		defer a.config.Table.Release(b.inode)
-		published <- a.TryPublish(a.incarnation.Lifetime, b)
+		var err error
+		isRetained, err = a.TryPublish(a.incarnation.Lifetime, b)
+		published <- err
 	})
 	for {
 		if lockWait := b.lockWait.Load(); lockWait != nil {
@@ -47,7 +48,7 @@ func (a *Appender) GetAttributesForRefresh(ctx context.Context, b *Buffer) (meta
 		case err := <-published:
 			if err != nil {
 				return metacache.Attributes{}, err
-			} else if b.retention.GetCause() != retention.None {
+			} else if isRetained {
 				return a.getAttributesWithRetainedAppends(ctx, b)
 			}
 			return a.files.GetAttributesWithoutAppends(ctx, b.inode)
@@ -62,9 +63,9 @@ const lockWaitPollInterval = time.Millisecond
 
 // GetAttributes publishes the appends first. If they are retained, it adds their length to the size.
 func (a *Appender) GetAttributes(ctx context.Context, b *Buffer) (metacache.Attributes, error) {
-	if err := a.TryPublish(ctx, b); err != nil {
+	if isRetained, err := a.TryPublish(ctx, b); err != nil {
 		return metacache.Attributes{}, err
-	} else if b.retention.GetCause() != retention.None {
+	} else if isRetained {
 		return a.getAttributesWithRetainedAppends(ctx, b)
 	}
 	return a.files.GetAttributesWithoutAppends(ctx, b.inode)

@@ -43,14 +43,17 @@ func (b *Buffer) tryRetain(data []byte, reservation *alloc.Reservation, hasAccep
 	return true
 }
 
-// TryPublish is WaitForPublication for a call that can go on without appends whose publication has failed.
-func (a *Appender) TryPublish(ctx context.Context, b *Buffer) error {
+// TryPublish is WaitForPublication for a call that can go on without appends whose publication has failed. isRetained means that
+// earlier appends may be unpublished. A later GetRetentionCause cannot tell that, because a running retry omits the latest appends.
+func (a *Appender) TryPublish(ctx context.Context, b *Buffer) (isRetained bool, _ error) {
 	if b.retention.GetCause() != retention.None {
-		return nil
-	} else if err := a.Publish(ctx, b); err != nil && (ctx.Err() != nil || errors.Is(err, kv.ErrFenced)) {
-		return err
+		return true, nil
 	}
-	return nil
+	err := a.Publish(ctx, b)
+	if err != nil && (ctx.Err() != nil || errors.Is(err, kv.ErrFenced)) {
+		return false, err
+	}
+	return retention.GetCause(err) != retention.None, nil
 }
 
 // getAttributesWithRetainedAppends adds the length of the buffered appends to the size.

@@ -151,7 +151,7 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 // LockIfCached publishes this node's shared appends, unless they are retained. It then reports whether the inode is under a
 // valid lock, and if so returns with its mutex held.
 func (m *Manager) LockIfCached(ctx context.Context, n *File) (bool, error) {
-	if err := m.config.Appender.TryPublish(ctx, n.appends); err != nil {
+	if _, err := m.config.Appender.TryPublish(ctx, n.appends); err != nil {
 		return false, err
 	}
 	return m.config.Cache.LockIfCached(ctx, n.inode)

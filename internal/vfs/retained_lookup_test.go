@@ -1,0 +1,37 @@
+package vfs_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// After the end of shared append mode, a children lock covers the published size, which lacks the node's retained appends.
+func TestLookupIncludesRetainedAppends(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o, ctx := newOutage(t, true), t.Context()
+		makeScannedFiles(t, o.remote)
+		creator, inode := createFile(t, o.remote, "log")
+		time.Sleep(20 * time.Second) // A directory that has just changed gets no children lock.
+		require.NoError(t, creator.Write(ctx, 0, []byte("saved"), synchronousWrite))
+		require.NoError(t, openFile(t, o.local, inode, writable).Write(ctx, 0, []byte("buffered"), vfs.WriteOptions{IsAppend: true}))
+		require.Equal(t, 1, o.volume.CountKeys(meta.ClassAppendGate))
+		_, err := o.remote.SetAttributes(ctx, inode, vfs.AttributeChange{ModifyTime: new(int64(1))})
+		require.NoError(t, err)
+		scanFiles(t, o.local, 40)
+		require.Equal(t, 1, countLocksWithoutTimeLeases(o.volume))
+		o.setActive(true)
+		for range 2 { // The first lookup reads the record under the lock.
+			attributes, err := o.local.Lookup(ctx, meta.RootInode, "log")
+			require.NoError(t, err)
+			require.True(t, o.local.HasRetainedWrites())
+			require.EqualValues(t, len("savedbuffered"), attributes.Size)
+		}
+	})
+}

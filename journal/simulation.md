@@ -81,6 +81,10 @@ node in the queue closed the gate during its disk write. In `TestAppendIsNotStar
 writers stopped, after 29 s. A publication now takes the exclusive lock after three such conflicts, and the append takes 1.3 s. One conflict is not enough
 reason, because each exclusive request closes the gate for all other appenders.
 
+The same profile found a wrong size (1 of 5,000 seeds): with the store full, a lookup under a children lock omitted the node's own retained appends
+(`TestLookupIncludesRetainedAppends`). Another seed had a hole punch that freed its whole chunks and then got `ENOSPC` for the copy of its last one.
+That step is deliberate, and `fallocate` is not atomic, so the model now allows it on a small volume.
+
 ## The long run
 
 100,000 seeds take 18 minutes on 8 cores.

@@ -195,8 +195,22 @@ func (c *client) allocateRange(f *openFile) {
 	if operation.Kind == model.PunchHole && c.random.DrawBool(0.3) {
 		operation.Length += c.drawOffset()
 	}
-	c.callFile(f, operation, func(ctx context.Context) error {
+	result := c.callFile(f, operation, func(ctx context.Context) error {
 		return f.handle.Allocate(ctx, operation.Offset, operation.Length,
 			vfs.AllocateOptions{KeepsSize: operation.Kind == model.PunchHole, Releases: operation.Kind == model.PunchHole, Zeroes: operation.Kind != model.Extend})
 	})
+	if result != interrupted && c.isVolumeSmall && operation.Kind != model.Extend {
+		c.recordPartialZeroing(f, operation, result)
+	}
+}
+
+// recordPartialZeroing adds the optional first step of a call. On a full volume, that frees the chunks before the last one of
+// the range, to get blocks for a copy of the last.
+func (c *client) recordPartialZeroing(f *openFile, call *model.FileOperation, result outcome) {
+	end := call.Offset + call.Length
+	if lastChunkStart := end / meta.ChunkSize * meta.ChunkSize; call.Offset < lastChunkStart && lastChunkStart < end {
+		step := &model.FileOperation{Interval: call.Interval, Kind: model.PunchHole, Offset: call.Offset, Length: lastChunkStart - call.Offset}
+		step.IsUnknown = true
+		c.recordFileOperation(f, step, result)
+	}
 }

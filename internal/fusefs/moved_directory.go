@@ -170,6 +170,8 @@ func (o *operations) moveDentry(ctx context.Context, thread uint32, node, inode 
 			return isMoved, err
 		} else if ctx.Err() != nil {
 			return false, ctx.Err()
+		} else if o.mayBlockExchange(ctx, thread) {
+			break
 		}
 		// A slow change holds kernel locks without waiting for this caller, so that is no deadlock.
 		if failure == nil || !o.runningChanges.hasOlderThan(attemptStart) {
@@ -192,7 +194,7 @@ func (o *operations) tryMoveDentry(ctx context.Context, node, inode uint64, drai
 			move := &dentryMove{node: node, inode: inode, componentTimeout: moveLookupTimeout + 2*drainTime}
 			return o.lookUpForMove(context.WithoutCancel(ctx), move, mountPath{o.server.mountPoint, names}, name)
 		}
-		if err = lookUpName(attributes.Name); errors.Is(err, unix.EEXIST) {
+		if err = lookUpName(attributes.Name); errors.Is(err, unix.EEXIST) && o.server.directories.HasOtherNodeAt(node, attributes.Parent, attributes.Name) {
 			err = lookUpName(getSubstituteName(node))
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
-	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -108,11 +107,14 @@ func (o *operations) runWithUncoveredRoot(task func(root string) error) error {
 // tryFollowRename returns nil if node needs no move any more. It first moves the other dentries that the lookups of the new path would
 // invalidate or duplicate, whose own broadcasts can come later.
 func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) error {
+	if err := o.waitForExchange(ctx, directory); err != nil {
+		return err
+	}
 	attributes, err := o.fs.GetNeededAttributes(ctx, directory, func() bool { return false })
 	if err != nil || !o.needsMove(node, &attributes) {
 		return nil //nolint:nilerr // The directory is removed or corrupt, or the next incarnation follows it.
 	}
-	ancestors, names, err := o.readPathComponents(ctx, attributes.Parent)
+	ancestors, _, err := o.readPathComponents(ctx, attributes.Parent)
 	if err != nil {
 		return err
 	}
@@ -128,18 +130,8 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	}
 	defer o.followingRename.Unlock()
 	return o.runWithUncoveredRoot(func(root string) error {
-		for index, component := range append(ancestors, attributes) {
-			parentPath, movedNode := mountPath{root, names[:index]}, node
-			if component.Inode != directory {
-				movedNode = o.findStaleNode(&component)
-			}
-			if err := o.vacateName(ctx, parentPath, &component); err != nil {
-				return err
-			} else if err := o.moveToName(ctx, parentPath, movedNode, &component); err != nil {
-				return err
-			}
-		}
-		return nil
+		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}}
+		return follower.followPath(ctx, append(ancestors, attributes), node)
 	})
 }
 
@@ -149,7 +141,7 @@ func (o *operations) moveToName(ctx context.Context, parentPath mountPath, node 
 		return nil
 	}
 	err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, parentPath, directory.Name)
-	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, directory) {
+	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, directory) && o.server.directories.HasOtherNodeAt(node, directory.Parent, directory.Name) {
 		return o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory.Inode}, parentPath, getSubstituteName(node))
 	}
 	return err
@@ -157,16 +149,3 @@ func (o *operations) moveToName(ctx context.Context, parentPath mountPath, node 
 
 // isBusyLookup reports whether a lookup has found a kernel lock taken, another dentry that has to move, or the node without a quorum.
 func isBusyLookup(err error) bool { return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.EINTR) }
-
-// vacateName moves another directory's dentry from the name of directory to a substitute name beside it, as after an exchange. The lookup
-// of that name would detach the mounts below it. Its own broadcast then replaces the substitute name.
-func (o *operations) vacateName(ctx context.Context, parentPath mountPath, directory *vfs.Attributes) error {
-	for _, parent := range append(o.server.directories.ListAliases(directory.Parent), directory.Parent) {
-		if node, inode := o.findStaleOccupant(ctx, nodeid.Entry{Parent: parent, Name: directory.Name}, directory.Inode); node != 0 {
-			if err := o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, parentPath, getSubstituteName(node)); !errors.Is(err, unix.ENOENT) && err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}

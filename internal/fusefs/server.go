@@ -283,6 +283,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if status, isAnswered := s.tryAnswerReload(e); isAnswered {
 		return status
+	} else if status, isAnswered := s.operations.tryAnswerExchange(interruption(cancel), e); isAnswered {
+		return status
 	}
 	waitAfterMachinePause()
 	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {

@@ -70,7 +70,8 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 	s.device.DeferRequests(s.mayDefer)
 	isIdle := func() bool {
 		s.device.CancelLockWaits()
-		return s.device.IsIdle() && !fs.HasIncompleteWrite() && !calltrace.HasStoppedCalls()
+		return s.device.IsIdle() && !fs.HasIncompleteWrite() && !calltrace.HasStoppedCalls() &&
+			s.operations.runningExchange.Load() == nil // The successor would commit its RENAME.
 	}
 	if err := waitForIdleness(ctx, isIdle); err != nil {
 		return err

@@ -233,6 +233,14 @@ func (d *Directories) HasNodeNamed(inode uint64, name string) bool {
 	return slices.ContainsFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry.Name == name })
 }
 
+// HasOtherNodeAt reports whether a second node id of the directory id has name in the inode parent.
+func (d *Directories) HasOtherNodeAt(id, parent uint64, name string) bool {
+	inode := d.GetInode(id)
+	return slices.ContainsFunc(append(d.ListAliases(inode), inode), func(other uint64) bool {
+		return other != id && d.GetParent(other) == parent && d.GetName(other) == name
+	})
+}
+
 // FindRenamed returns the node id of a directory that the kernel knows under another name in the parent of entry, and
 // not under entry, or 0. It ignores a name that was bound after startTime, which may be newer than entry.
 func (d *Directories) FindRenamed(entry Entry, inode uint64, startTime time.Duration) (id uint64) {

@@ -1,0 +1,142 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func exchangePaths(first, second string) error {
+	return unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE)
+}
+
+// openPathCheck returns a function that fails unless the dentry that is now at expectedPaths[0] has one of expectedPaths.
+func openPathCheck(t *testing.T, expectedPaths ...string) (checkPath func() error) {
+	link := fmt.Sprint("/proc/self/fd/", testfs.OpenFile(t, expectedPaths[0], unix.O_PATH).Fd())
+	return func() error {
+		path, err := os.Readlink(link)
+		if err == nil && !slices.Contains(expectedPaths, path) {
+			return fmt.Errorf("the dentry has the path %q, expected one of %q", path, expectedPaths)
+		}
+		return err
+	}
+}
+
+// exchangeBesidePathChecks exchanges first and second in directory b, while their dentries in a must have one of the two paths.
+func exchangeBesidePathChecks(t *testing.T, a, b, first, second string) {
+	paths := []string{a + first, a + second}
+	checkFirst, checkSecond := openPathCheck(t, paths[0], paths[1]), openPathCheck(t, paths[1], paths[0])
+	readFirst, readSecond := openDentry(t, paths[0]), openDentry(t, paths[1])
+	testfs.RepeatDuring(t, func() error { return errors.Join(checkFirst(), checkSecond()) }, func() error {
+		for round := range 41 {
+			if err := exchangePaths(b+first, b+second); err != nil {
+				return err
+			} else if readFirst() != paths[1-round%2] || readSecond() != paths[round%2] {
+				return fmt.Errorf("round %d has left the paths %s and %s", round, readFirst(), readSecond())
+			}
+		}
+		return nil
+	})
+}
+
+func TestRemoteExchangeSwapsPathsInOneStep(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	suite := testfs.NewSuite(t, 2)
+	for _, second := range []string{"/second", "/parent/second"} {
+		suite.Run("with "+second, func(t *testing.T, a, b string) {
+			mountTmpfs(t, a+"/first/mount1")
+			mountTmpfs(t, a+second+"/mount2")
+			exchangeBesidePathChecks(t, a, b, "/first", second)
+			require.FileExists(t, a+second+"/mount1/marker")
+			require.FileExists(t, a+"/first/mount2/marker")
+			require.DirExists(t, b+second+"/mount1", "the repeated exchanges must not commit")
+		})
+	}
+
+	suite.Run("of a mount point", func(t *testing.T, a, b string) {
+		mountTmpfs(t, a+"/first")
+		testfs.MakeDirectory(t, a+"/second")
+		exchangeBesidePathChecks(t, a, b, "/first", "/second")
+		require.FileExists(t, a+"/second/marker")
+	})
+
+	// The lookups overtake the broadcasts, and the creations hold the lock of an exchanged directory while its dentry is stale.
+	suite.Run("from both nodes, beside lookups and creations", func(t *testing.T, a, b string) {
+		mountTmpfs(t, a+"/p/d/mount")
+		mountTmpfs(t, a+"/q/d/mount")
+		checkFirst, checkSecond := openPathCheck(t, a+"/p/d", a+"/q/d"), openPathCheck(t, a+"/q/d", a+"/p/d")
+		directory, readPath := int(testfs.OpenFile(t, a+"/p/d", unix.O_PATH).Fd()), openDentry(t, a+"/p/d")
+		testfs.RepeatDuring(t, func() error {
+			return errors.Join(checkFirst(), checkSecond(), unix.Access(a+"/p/d", unix.F_OK), checkFirst(), checkSecond(),
+				unix.Mkdirat(directory, "child", 0o755), unix.Unlinkat(directory, "child", unix.AT_REMOVEDIR))
+		}, func() error {
+			testfs.RunConcurrently(t, 2, func(node int) (err error) {
+				for round := 0; round < 20+node && err == nil; round++ {
+					err = exchangePaths([]string{a, b}[node]+"/p/d", []string{a, b}[node]+"/q/d")
+				}
+				return err
+			})
+			return nil
+		})
+		require.Equal(t, a+"/q/d", readPath())
+		require.FileExists(t, a+"/p/d/mount/marker")
+		require.FileExists(t, a+"/q/d/mount/marker")
+	})
+}
+
+func TestRemoteExchangeOnAReadOnlyMount(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	a, b := cluster.GetMount(0), cluster.GetMount(1)
+	testfs.MakeDirectory(t, b+"/first")
+	testfs.MakeDirectory(t, b+"/second")
+	require.NoError(t, unix.MountSetattr(unix.AT_FDCWD, a, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+	exchangeBesidePathChecks(t, a, b, "/first", "/second")
+	require.ErrorIs(t, unix.Mkdir(a+"/third", 0o755), unix.EROFS)
+
+	// The kernel refuses every rename on a read-only superblock, so one dentry passes through a substitute name.
+	require.NoError(t, unix.Mount("", a, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	readFirst, readSecond := openDentry(t, a+"/first"), openDentry(t, a+"/second")
+	require.NoError(t, exchangePaths(b+"/first", b+"/second"))
+	require.Equal(t, []string{a + "/second", a + "/first"}, []string{readFirst(), readSecond()})
+}
+
+// The node gets no broadcast, and each new name is the old name of another directory.
+func TestPathsFollowAChainOfRenamesDuringAFence(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	const directoryCount = 20
+	getPath := func(node, index int) string { return cluster.GetMount(node, fmt.Sprint("result.", index)) }
+	var checks []func() error
+	var readPaths []func() string
+	for index := range directoryCount {
+		readPaths = append(readPaths, openDentry(t, testfs.MakeDirectory(t, getPath(1, index))))
+		checks = append(checks, openPathCheck(t, getPath(1, index), getPath(1, index+1)))
+	}
+	cluster.GetNode(1).Pause()
+	var err error
+	for index := directoryCount; index > 0; index-- {
+		err = errors.Join(err, unix.Rename(getPath(0, index-1), getPath(0, index)))
+	}
+	waitForFence(t, cluster)
+	cluster.GetNode(1).Resume()
+	require.NoError(t, err)
+	for index, deadline := 0, time.Now().Add(time.Minute); index < directoryCount; {
+		for _, checkPath := range checks {
+			require.NoError(t, checkPath())
+		}
+		if require.Less(t, time.Now(), deadline, "directory %d has not moved", index); readPaths[index]() == getPath(1, index+1) {
+			index++
+		}
+	}
+}

@@ -36,8 +36,10 @@ type exchangedDentry struct {
 
 // dentryExchange is the state of the thread that swaps two dentries.
 type dentryExchange struct {
-	sides     [2]exchangedDentry
-	startTime time.Duration
+	sides [2]exchangedDentry
+	// usesHandles means that the parents are opened by their node ids, because one of them is below a dentry that cannot move yet.
+	usesHandles bool
+	startTime   time.Duration
 	// renamingThread is 0 until the thread has opened both parents.
 	renamingThread atomic.Uint32
 	// hasFoundAlias means that the path of a parent leads to another of its node ids.
@@ -101,6 +103,13 @@ func (o *operations) exchangeDentries(ctx context.Context, swap *dentryExchange)
 	return swap.err
 }
 
+func (o *operations) openExchangedParent(swap *dentryExchange, side *exchangedDentry, root string) (int, error) {
+	if swap.usesHandles {
+		return o.server.openByNodeID(0, side.entry.Parent)
+	}
+	return mountPath{root, side.parentNames}.openDirectory(func() {})
+}
+
 // runExchange needs a thread that exits afterwards, because it can leave the mount namespace.
 func (o *operations) runExchange(swap *dentryExchange, root string) error {
 	if err := detachDescriptors(); err != nil { // See runOnIsolatedThread.
@@ -111,7 +120,7 @@ func (o *operations) runExchange(swap *dentryExchange, root string) error {
 	defer o.dentryMoves.Remove(thread, move)
 	var parents [2]int
 	for index := range parents {
-		parent, err := mountPath{root, swap.sides[index].parentNames}.openDirectory(func() {})
+		parent, err := o.openExchangedParent(swap, &swap.sides[index], root)
 		if err != nil {
 			return err
 		}

@@ -158,13 +158,20 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	var sourceInode, targetInode uint64
 	var movedDirectories []uint64
 	source, target := nodeid.Entry{Parent: o.getInode(in.NodeId), Name: oldName}, nodeid.Entry{Parent: o.getInode(newParentNode), Name: newName}
+	order := &orderedRename{operations: o, header: in, dentries: []nodeid.Entry{from}, mayBeRetry: o.retries.HasPending(in.Pid)}
+	if mode == vfs.RenameExchange {
+		order.dentries = append(order.dentries, to)
+	}
 	err := o.runRemoval(cancel, in, removal{
 		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
 			options.NoteBindings = func(source, target uint64, directories []uint64) {
 				sourceInode, targetInode, movedDirectories = source, target, directories
 			}
-			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
+			options.CheckMoves = order.checkMoves
+			return order.commit(ctx, func() error {
+				return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
+			})
 		},
 	})
 	if err == nil {

@@ -107,7 +107,10 @@ func (o *operations) runWithUncoveredRoot(task func(root string) error) error {
 // tryFollowRename returns nil if node needs no move any more. It first moves the other dentries that the lookups of the new path would
 // invalidate or duplicate, whose own broadcasts can come later.
 func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) error {
-	if err := o.waitForExchange(ctx, directory); err != nil {
+	// The kernel applies a rename through this mount only after the reply, before which another node can have undone it.
+	if r := o.server.localRenames.Get(o.server.directories.GetEntry(node)); r != nil && waitForChannel(ctx, r.finished) != nil {
+		return ctx.Err()
+	} else if err := o.waitForExchange(ctx, directory); err != nil {
 		return err
 	}
 	attributes, err := o.fs.GetNeededAttributes(ctx, directory, func() bool { return false })
@@ -131,7 +134,8 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	defer o.followingRename.Unlock()
 	return o.runWithUncoveredRoot(func(root string) error {
 		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}}
-		return follower.followPath(ctx, append(ancestors, attributes), node)
+		defer follower.releaseHandles()
+		return follower.followDirectory(ctx, ancestors, node, &attributes)
 	})
 }
 

@@ -13,22 +13,26 @@ import (
 // The lookup of a directory's new name would invalidate the dentry of another moved directory that still has that name, and detach
 // the mounts below it. So that occupant first gets its own stored name, by a move or by an exchange of the two.
 
-// errCyclicMove means that a dentry can only move after itself.
+// errCyclicMove means that a name can only be vacated after the move that needs it.
 var errCyclicMove = errors.New("the moves of the dentries depend on each other")
 
 // renameFollower is one attempt to move a dentry, and those on which that depends. It requires followingRename.
 type renameFollower struct {
 	*operations
 	root string
-	// movingNodes has the node ids whose moves wait for the present one.
+	// movingNodes has the occupants whose moves wait for the present one.
 	movingNodes map[uint64]bool
+	// hasMetLocalRename means that an occupant has the name of a recent rename through this mount. The kernel applies that only
+	// after the reply, and other nodes do not wait for that. So a cycle can end without a move.
+	hasMetLocalRename bool
+	// releases close the descriptors that are roots of paths.
+	releases []func()
 }
 
-func listNames(components []vfs.Attributes) (names []string) {
-	for index := range components {
-		names = append(names, components[index].Name)
+func (f *renameFollower) releaseHandles() {
+	for _, release := range f.releases {
+		release()
 	}
-	return names
 }
 
 // isStoredAt reports whether the volume has directory under entry.
@@ -36,48 +40,80 @@ func (o *operations) isStoredAt(directory *vfs.Attributes, entry nodeid.Entry) b
 	return directory.Links > 0 && directory.Name == entry.Name && directory.Parent == o.getInode(entry.Parent)
 }
 
-// followPath gives each of components its name, from the root down. lastNode, unless it is 0, selects the dentry of the last one.
-func (f *renameFollower) followPath(ctx context.Context, components []vfs.Attributes, lastNode uint64) error {
-	names := listNames(components)
-	for index := range components {
-		directory, parentPath, node := &components[index], mountPath{f.root, names[:index]}, lastNode
-		if node == 0 || index < len(components)-1 {
-			node = f.findStaleNode(directory)
-		}
-		if err := f.vacateName(ctx, parentPath, node, directory); err != nil {
-			return err
-		} else if err := f.moveToName(ctx, parentPath, node, directory); err != nil {
-			return err
-		}
+// followDirectory gives the dentry of node the name of directory, after its ancestors.
+func (f *renameFollower) followDirectory(ctx context.Context, ancestors []vfs.Attributes, node uint64, directory *vfs.Attributes) error {
+	parentPath, err := f.followPath(ctx, ancestors)
+	if err != nil {
+		return err
 	}
-	return nil
+	return f.followComponent(ctx, parentPath, node, directory)
 }
 
-// vacateName moves each other directory's dentry from the name of directory, whose stale dentry is node, or 0.
-func (f *renameFollower) vacateName(ctx context.Context, parentPath mountPath, node uint64, directory *vfs.Attributes) error {
+// followPath gives each of ancestors its name, from the root down, and returns a path of the last one. One whose name a waiting
+// occupant has was renamed after that, as in "mv a b/x; mv b a". It keeps its old name for now, and the path starts at its node id.
+func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attributes) (mountPath, error) {
+	path, isReachable := mountPath{root: f.root}, true
+	for index := range ancestors {
+		ancestor, err := &ancestors[index], errCyclicMove
+		if isReachable {
+			err = f.followComponent(ctx, path, f.findStaleNode(ancestor), ancestor)
+		}
+		if err == nil {
+			path.names = append(path.names, ancestor.Name)
+		} else if !errors.Is(err, errCyclicMove) {
+			return mountPath{}, err
+		} else {
+			root, release := f.server.openOnIsolatedThread(ctx, ancestor.Inode, func() (int, error) { return f.openKnownDirectory(ancestor.Inode) })
+			path, isReachable, f.releases = mountPath{root: root}, root != "", append(f.releases, release)
+		}
+	}
+	if !isReachable {
+		return mountPath{}, errCyclicMove
+	}
+	return path, nil
+}
+
+// openKnownDirectory opens a dentry that the kernel has of inode, and needs an isolated thread.
+func (o *operations) openKnownDirectory(inode uint64) (int, error) {
+	for _, node := range append(o.server.directories.ListAliases(inode), inode) {
+		if o.server.directories.GetName(node) != "" {
+			return o.server.openByNodeID(0, node)
+		}
+	}
+	return -1, unix.ENOENT
+}
+
+// followComponent vacates the name of directory in parentPath, and moves node there unless that is 0.
+func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPath, node uint64, directory *vfs.Attributes) error {
 	for _, parent := range append(f.server.directories.ListAliases(directory.Parent), directory.Parent) {
 		entry := nodeid.Entry{Parent: parent, Name: directory.Name}
 		occupant, inode := f.findStaleOccupant(ctx, entry, directory.Inode)
 		if occupant == 0 {
 			continue
 		}
-		err := f.moveOccupant(ctx, &exchangedDentry{node: occupant, inode: inode, entry: entry, parentNames: parentPath.names}, node, directory)
-		if err == nil {
+		err := f.moveOccupant(ctx, parentPath, &exchangedDentry{node: occupant, inode: inode, entry: entry}, node, directory)
+		switch {
+		case err == nil:
 			continue
-		} else if isBusyLookup(err) || errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EEXIST) || ctx.Err() != nil {
+		case errors.Is(err, errCyclicMove) && len(f.movingNodes) > 0:
+			return err // The move of an outer occupant may not need this name.
+		case errors.Is(err, errCyclicMove) && f.hasMetLocalRename:
+			return unix.ESTALE
+		case isBusyLookup(err), errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST), ctx.Err() != nil:
 			return err // The next attempt reads the names again.
 		}
-		// The kernel refuses the exchange, or the moves form a cycle. The occupant's own broadcast replaces the substitute name.
+		// The kernel refuses the exchange, or it has missed several renames of one directory. The occupant's own broadcast replaces this name.
 		if err := f.lookUpForMove(ctx, &dentryMove{node: occupant, inode: inode}, parentPath, getSubstituteName(occupant)); err != nil && !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}
-	return nil
+	return f.moveToName(ctx, parentPath, node, directory)
 }
 
-// moveOccupant gives occupant its stored name. If node has that, the two are exchanged.
-func (f *renameFollower) moveOccupant(ctx context.Context, occupant *exchangedDentry, node uint64, directory *vfs.Attributes) error {
+// moveOccupant gives occupant, which is in parentPath, its stored name. If node has that, the two are exchanged.
+func (f *renameFollower) moveOccupant(ctx context.Context, parentPath mountPath, occupant *exchangedDentry, node uint64, directory *vfs.Attributes) error {
 	attributes, err := f.fs.GetNeededAttributes(ctx, occupant.inode, func() bool { return false })
+	f.hasMetLocalRename = f.hasMetLocalRename || f.server.localRenames.Get(occupant.entry) != nil
 	if err != nil || !f.needsMove(occupant.node, &attributes) {
 		return unix.ESTALE // The state has changed since findStaleOccupant.
 	} else if f.movingNodes[occupant.node] {
@@ -85,18 +121,20 @@ func (f *renameFollower) moveOccupant(ctx context.Context, occupant *exchangedDe
 	}
 	f.movingNodes[occupant.node] = true
 	defer delete(f.movingNodes, occupant.node)
-	ancestors, names, err := f.readPathComponents(ctx, attributes.Parent)
+	ancestors, _, err := f.readPathComponents(ctx, attributes.Parent)
 	if err != nil {
 		return err
 	}
 	entry := f.server.directories.GetEntry(node)
 	if node == 0 || !f.isStoredAt(&attributes, entry) {
-		return f.followPath(ctx, append(ancestors, attributes), occupant.node)
-	} else if err := f.followPath(ctx, ancestors, 0); err != nil {
+		return f.followDirectory(ctx, ancestors, occupant.node, &attributes)
+	}
+	otherPath, err := f.followPath(ctx, ancestors)
+	if err != nil {
 		return err
 	}
-	return f.exchangeDentries(ctx, &dentryExchange{sides: [2]exchangedDentry{
-		{node: node, inode: directory.Inode, entry: entry, parentNames: names},
-		{node: occupant.node, inode: occupant.inode, entry: occupant.entry, parentNames: occupant.parentNames},
+	return f.exchangeDentries(ctx, &dentryExchange{usesHandles: parentPath.root != f.root || otherPath.root != f.root, sides: [2]exchangedDentry{
+		{node: node, inode: directory.Inode, entry: entry, parentNames: otherPath.names},
+		{node: occupant.node, inode: occupant.inode, entry: occupant.entry, parentNames: parentPath.names},
 	}})
 }

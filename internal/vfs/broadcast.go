@@ -1,6 +1,9 @@
 package vfs
 
 import (
+	"context"
+	"slices"
+
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/subscription"
@@ -13,6 +16,19 @@ func (fs *FileSystem) WaitForRenameBroadcast(directory uint64) error {
 		return kv.ErrFenced
 	}
 	return nil
+}
+
+// HasPendingRenameBroadcast reports whether the kernel of some member may lack a committed rename of one of directories.
+func (fs *FileSystem) HasPendingRenameBroadcast(ctx context.Context, directories []uint64) (bool, error) {
+	for pair, err := range fs.session.Load().Client.Scan(ctx, meta.ClassRecall.GetSpan()) {
+		if err != nil {
+			return false, err
+		} else if broadcast, isBroadcast := meta.ParseBroadcast(pair.Key); isBroadcast && broadcast.Kind == meta.RenameBroadcast &&
+			broadcast.Recipient == broadcast.Sender && slices.Contains(directories, broadcast.Inode) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (f fileHooks) GetKernel() subscription.Kernel { return f.session.fs.config.Kernel }

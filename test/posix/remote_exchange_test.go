@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -139,4 +142,136 @@ func TestPathsFollowAChainOfRenamesDuringAFence(t *testing.T) {
 			index++
 		}
 	}
+}
+
+// delayBroadcasts starts two nodes, which apply no broadcast until resume is called.
+func delayBroadcasts(t *testing.T) (cluster *harness.Cluster, resume func()) {
+	hookVariable := setHook(t, hook.BeforeBroadcastUpdate)
+	cluster = harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{hookVariable}})
+	resume = func() {
+		_ = os.Remove(fmt.Sprint(strings.TrimPrefix(hookVariable, "LEASEFS_HOOK_DIR="), "/all/", hook.BeforeBroadcastUpdate))
+	}
+	t.Cleanup(resume)
+	return cluster, resume
+}
+
+// Node 0 has followed no rename when the later calls begin.
+func TestOverlappingRenamesShowOnlyRealPaths(t *testing.T) {
+	t.Parallel()
+	type rename struct {
+		source, target string
+		flags          uint
+	}
+	for name, testCase := range map[string]struct {
+		renames []rename
+		// histories has the successive paths of each directory.
+		histories [][]string
+		// overlapCount is the number of renames that commit before the first has returned.
+		overlapCount int
+	}{
+		"two exchanges": {
+			[]rename{{"/x", "/y", unix.RENAME_EXCHANGE}, {"/x", "/z", unix.RENAME_EXCHANGE}},
+			[][]string{{"/x", "/y"}, {"/y", "/x", "/z"}, {"/z", "/x"}}, 1,
+		},
+		"rotation through a temporary name": {
+			[]rename{{"/x", "/t", 0}, {"/y", "/x", 0}, {"/z", "/y", 0}, {"/t", "/z", 0}},
+			[][]string{{"/x", "/t", "/z"}, {"/y", "/x"}, {"/z", "/y"}}, 3,
+		},
+		"the new parent takes the old name": {
+			[]rename{{"/x", "/y/child", 0}, {"/y", "/x", 0}},
+			[][]string{{"/x", "/y/child", "/x/child"}, {"/y", "/x"}}, 2,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, resume := delayBroadcasts(t)
+			a, b := cluster.GetMount(0), cluster.GetMount(1)
+			var checks []func() error
+			var readPaths, readRenamerPaths []func() string
+			for _, history := range testCase.histories {
+				var paths []string
+				for _, path := range history {
+					paths = append(paths, a+path)
+				}
+				readPaths = append(readPaths, openDentry(t, testfs.MakeDirectory(t, paths[0])))
+				readRenamerPaths = append(readRenamerPaths, openDentry(t, b+history[0]))
+				checks = append(checks, openPathCheck(t, paths...))
+			}
+			listRenamerPaths := func() (paths string) {
+				for _, readPath := range readRenamerPaths {
+					paths += readPath() + "\n"
+				}
+				return paths
+			}
+			results := make(chan error, len(testCase.renames))
+			for index, call := range testCase.renames {
+				previousPaths := listRenamerPaths()
+				go func() {
+					results <- unix.Renameat2(unix.AT_FDCWD, b+call.source, unix.AT_FDCWD, b+call.target, call.flags)
+				}()
+				hasCommitted := func() bool { return listRenamerPaths() != previousPaths }
+				if index < testCase.overlapCount {
+					require.Eventually(t, hasCommitted, time.Minute, time.Millisecond, "rename %d", index)
+				} else {
+					time.Sleep(time.Second)
+					assert.False(t, hasCommitted(), "rename %d has overtaken the broadcast of the same directory", index)
+				}
+			}
+			testfs.RepeatDuring(t, func() (err error) {
+				for _, checkPath := range checks {
+					err = errors.Join(err, checkPath())
+				}
+				return err
+			}, func() (err error) {
+				resume()
+				for range testCase.renames {
+					err = errors.Join(err, <-results)
+				}
+				return err
+			})
+			for index, history := range testCase.histories {
+				require.Equal(t, a+history[len(history)-1], readPaths[index]())
+			}
+		})
+	}
+}
+
+// A node can get the broadcast of a later exchange before its kernel has applied its own.
+func TestPathsFollowExchangesFromAllNodes(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 3).RunOnAllMounts("three names", func(t *testing.T, directories []string) {
+		names := []string{"/x", "/y", "/z"}
+		var checks []func() error
+		readPaths := make([][]func() string, len(directories))
+		for index, name := range names {
+			testfs.WriteFile(t, testfs.MakeDirectory(t, directories[0]+name)+fmt.Sprint("/marker", index), "")
+			for node, directory := range directories {
+				checks = append(checks, openPathCheck(t, directory+name, directory+"/x", directory+"/y", directory+"/z"))
+				readPaths[node] = append(readPaths[node], openDentry(t, directory+name))
+			}
+		}
+		for round := range 15 {
+			testfs.RepeatDuring(t, func() (err error) {
+				for _, checkPath := range checks {
+					err = errors.Join(err, checkPath())
+				}
+				return err
+			}, func() error {
+				testfs.RunConcurrently(t, len(directories), func(node int) error {
+					first := node * round % len(names) // Every third round, all nodes exchange the same two names.
+					return exchangePaths(directories[node]+names[first], directories[node]+names[(first+1)%len(names)])
+				})
+				return nil
+			})
+			markers := map[string]bool{}
+			for node := range directories {
+				for index, readPath := range readPaths[node] {
+					markers[fmt.Sprint(readPath(), "/marker", index)] = true
+				}
+			}
+			for marker := range markers {
+				require.FileExists(t, marker, "round %d", round)
+			}
+		}
+	})
 }

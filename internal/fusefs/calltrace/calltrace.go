@@ -29,7 +29,7 @@ type Action int
 const (
 	// Return gives the call its own result.
 	Return Action = iota
-	// Restart repeats a call that has failed with EINTR. Any other call returns.
+	// Restart repeats a call that has failed with EINTR or EBUSY. Any other call returns.
 	Restart
 	// Fail gives the call EIO.
 	Fail
@@ -120,7 +120,7 @@ func runStop(call Call, decide func(context.Context) Action) error {
 	switch action, waitErr := waitForAction(thread, decide); {
 	case waitErr != nil:
 		return waitErr
-	case action == Restart && result == -int64(unix.EINTR):
+	case action == Restart && (result == -int64(unix.EINTR) || result == -int64(unix.EBUSY)):
 		err = restartCall(call)
 	case action != Fail:
 		err = writeResult(thread, result)

@@ -28,6 +28,8 @@ type RemovalOptions struct {
 	IsPrivileged func(ownerUID, ownerGID uint32) bool
 	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
 	IsDryRun bool
+	// CheckMoves, if not nil, can refuse a rename. It gets the moved directories after the read of their records, which the commit validates.
+	CheckMoves func(ctx context.Context, directories []uint64) error
 	// NoteBindings, if not nil, gets the inodes under the old and new name, or 0, before each commit of a rename.
 	NoteBindings func(source, target uint64, movedDirectories []uint64)
 }

@@ -77,8 +77,16 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err
 		}
+		var directories []uint64
 		for _, record := range records[:len(moved)] {
 			if err := t.getPublication().RequirePublished(record); err != nil {
+				return err
+			} else if record.IsDirectory() {
+				directories = append(directories, record.Number)
+			}
+		}
+		if options.CheckMoves != nil {
+			if err := options.CheckMoves(t.Context(), directories); err != nil {
 				return err
 			}
 		}
@@ -88,12 +96,6 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 			t.DropLink(records[1])
 		}
 		if options.NoteBindings != nil {
-			var directories []uint64
-			for _, record := range records[:len(moved)] {
-				if record.IsDirectory() {
-					directories = append(directories, record.Number)
-				}
-			}
 			options.NoteBindings(source.GetInodeNumber(), target.GetInodeNumber(), directories)
 		}
 		t.Touch(oldParent)

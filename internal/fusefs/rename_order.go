@@ -1,0 +1,102 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// The store has only the present name of a directory. A kernel that had missed two of its renames could find three or more names
+// rotated, which no sequence of moves and exchanges to those names reproduces. So the rename of a directory commits only after the
+// broadcast of its previous one. That broadcast can need this kernel's locks, so a longer wait follows the reply, and the call is restarted.
+
+// pendingBroadcastTimeout limits the wait under the kernel's locks. It usually covers the deletion of a completed broadcast's key.
+const pendingBroadcastTimeout = 10 * time.Millisecond
+
+var errPendingBroadcast = errors.New("the previous rename of the directory is still being broadcast")
+
+// orderedRename is one RENAME request.
+type orderedRename struct {
+	*operations
+	header *fuse.InHeader
+	// dentries are those that the kernel moves.
+	dentries []nodeid.Entry
+	// mayBeRetry means that the kernel may have used its one retry after ESTALE.
+	mayBeRetry bool
+	// directories are those of the last call of checkMoves.
+	directories []uint64
+}
+
+// checkMoves is vfs.RemovalOptions.CheckMoves.
+func (r *orderedRename) checkMoves(ctx context.Context, directories []uint64) error {
+	// The kernel moves its own dentries, also if another node has renamed their directories since its lookups.
+	r.directories = slices.Clone(directories)
+	for _, dentry := range r.dentries {
+		if _, inode := r.server.directories.FindNode(dentry); inode != 0 {
+			r.directories = append(r.directories, inode)
+		}
+	}
+	if len(r.directories) == 0 {
+		return nil
+	}
+	isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories)
+	if isPending {
+		return errPendingBroadcast
+	}
+	return err
+}
+
+// commit calls rename, which must use checkMoves. It returns EBUSY if the caller is restarted, because the kernel would invalidate
+// both dentries after EINTR.
+func (r *orderedRename) commit(ctx context.Context, rename func() error) error {
+	if err := r.repeatWhilePending(ctx, pendingBroadcastTimeout, rename); !errors.Is(err, errPendingBroadcast) {
+		return err
+	}
+	outcome, control := make(chan error, 1), r.newCallControl(ctx, r.header)
+	control.inode = 0 // No later request may take this restart for its own.
+	control.onStop = func() {
+		// After a failure, the restarted call waits for the store or comes here again.
+		r.waitForPendingBroadcasts(context.Background(), r.directories, wait.GetMonotonicTime()+retry.MaxDelay)
+		outcome <- nil
+	}
+	if control.TryRestartAfter(outcome) {
+		return unix.EBUSY
+	}
+	// A traced or io_uring caller keeps the kernel's locks, so only a refusal ends its deadlock with the broadcast.
+	timeout, refusal := untracedRenameTimeout, unix.ESTALE
+	if r.mayBeRetry {
+		timeout, refusal = healthyInterruptDelay, unix.EBUSY
+	}
+	if err := r.repeatWhilePending(ctx, timeout, rename); !errors.Is(err, errPendingBroadcast) {
+		return err
+	}
+	return refusal
+}
+
+// repeatWhilePending returns errPendingBroadcast once timeout has passed since rename first returned that.
+func (r *orderedRename) repeatWhilePending(ctx context.Context, timeout time.Duration, rename func() error) error {
+	err := rename()
+	for deadline := wait.GetMonotonicTime() + timeout; errors.Is(err, errPendingBroadcast) && r.waitForPendingBroadcasts(ctx, r.directories, deadline); {
+		err = rename()
+	}
+	return err
+}
+
+// waitForPendingBroadcasts reports whether the rename broadcasts of directories have ended before the monotonic time deadline.
+func (o *operations) waitForPendingBroadcasts(ctx context.Context, directories []uint64, deadline time.Duration) bool {
+	for interval := dcache.PollInterval / 2; wait.GetMonotonicTime() < deadline && wait.Sleep(ctx, interval) == nil; interval = min(2*interval, retry.StallTimeout) {
+		if isPending, err := o.fs.HasPendingRenameBroadcast(ctx, directories); !isPending {
+			return err == nil
+		}
+	}
+	return false
+}

@@ -99,13 +99,33 @@ func TestRemoteExchangeSwapsPathsInOneStep(t *testing.T) {
 
 func TestRemoteExchangeOnAReadOnlyMount(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	a, b := cluster.GetMount(0), cluster.GetMount(1)
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	a, b := harness.CreateDirectory(t), cluster.GetMount(0)
+	node := harness.StartProcess(t, nil, "mount", a, "--dir", cluster.Directory, "-o", "ro")
+	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
 	testfs.MakeDirectory(t, b+"/first")
 	testfs.MakeDirectory(t, b+"/second")
-	require.NoError(t, unix.MountSetattr(unix.AT_FDCWD, a, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+	testfs.WriteFile(t, b+"/file", "content")
 	exchangeBesidePathChecks(t, a, b, "/first", "/second")
-	require.ErrorIs(t, unix.Mkdir(a+"/third", 0o755), unix.EROFS)
+	require.ErrorIs(t, unix.Access(a, unix.W_OK), unix.EROFS)
+
+	clone, err := unix.OpenTree(unix.AT_FDCWD, a, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(clone)
+	require.NoError(t, unix.MountSetattr(clone, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}))
+	for _, root := range []string{a, fmt.Sprint("/proc/self/fd/", clone)} {
+		open := func(path string, flags int) error {
+			_, err := unix.Open(root+path, flags|unix.O_CLOEXEC, 0o644)
+			return err
+		}
+		for index, err := range []error{
+			unix.Mkdir(root+"/third", 0o755), unix.Unlink(root + "/file"), unix.Chmod(root+"/file", 0), unix.Truncate(root+"/file", 0),
+			exchangePaths(root+"/first", root+"/second"), open("/file", unix.O_RDWR), open("/file", unix.O_TRUNC), open("/new", unix.O_CREAT),
+			open("/first", unix.O_TMPFILE|unix.O_RDWR),
+		} {
+			require.ErrorIs(t, err, unix.EROFS, "call %d in %s", index, root)
+		}
+	}
 
 	// The kernel refuses every rename on a read-only superblock, so one dentry passes through a substitute name.
 	require.NoError(t, unix.Mount("", a, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))

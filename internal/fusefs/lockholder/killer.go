@@ -113,8 +113,11 @@ func (k *Killer) KillMappingHolders(files, remaining []mountstate.File) error {
 	return nil
 }
 
-// isReadOnly reports whether the superblock is known to refuse all changes, so that no holder can make one.
+// isReadOnly reports whether the node or the superblock is known to refuse all changes, so that no holder can make one.
 func (k *Killer) isReadOnly() bool {
+	if k.state.IsReadOnly() {
+		return true
+	}
 	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (skips, stops bool) {
 		isOwn := unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == k.state.GetDevice()
 		return !isOwn, isOwn

@@ -54,6 +54,7 @@ type layout struct {
 	sizeRaiseCount atomic.Uint64
 	isFreezing     atomic.Bool
 	isStandby      atomic.Bool
+	isReadOnly     atomic.Bool
 	requests       transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot
@@ -108,6 +109,12 @@ func Map(file *os.File) (*State, error) {
 	}
 	return &State{file: file, shared: (*layout)(unsafe.Pointer(&memory[0]))}, nil
 }
+
+// SetReadOnly records that the node refuses every change, through any mount of its superblock.
+func (s *State) SetReadOnly(isReadOnly bool) { s.shared.isReadOnly.Store(isReadOnly) }
+
+// IsReadOnly returns the argument of SetReadOnly.
+func (s *State) IsReadOnly() bool { return s.shared.isReadOnly.Load() }
 
 // ListOthers returns the states of the earlier mounts at mountPoint. It removes those of all mount points that are orphaned and have no locks.
 func ListOthers(mountPoint string) (states []*State, _ error) {

@@ -83,7 +83,8 @@ func mountConnection(subtype, source, mountPoint string, options []string, needs
 	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + subtype}
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]
-		if !isGeneric || generic.isSuperblock {
+		// A node refuses changes itself, because a read-only superblock would keep it from following an exchange of directories.
+		if (!isGeneric || generic.isSuperblock) && (option != "ro" || subtype != NodeSubtype) {
 			superblockOptions = append(superblockOptions, option)
 		}
 	}

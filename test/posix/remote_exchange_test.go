@@ -295,3 +295,20 @@ func TestPathsFollowExchangesFromAllNodes(t *testing.T) {
 		}
 	})
 }
+
+// The node cannot restart this caller, whose first attempt ends with ESTALE after 2 s.
+func TestTracedRenameWaitsForThePreviousBroadcast(t *testing.T) {
+	t.Parallel()
+	cluster, resume := delayBroadcasts(t)
+	a, b := cluster.GetMount(0), cluster.GetMount(1)
+	readPath, readRenamerPath := openDentry(t, testfs.MakeDirectory(t, a+"/first")), openDentry(t, b+"/first")
+	results := make(chan error, 2)
+	go func() { results <- unix.Rename(b+"/first", b+"/second") }()
+	require.Eventually(t, func() bool { return readRenamerPath() == b+"/second" }, time.Minute, time.Millisecond)
+	go func() { results <- runTracedCommand("", "mv", "-T", b+"/second", b+"/third") }()
+	time.Sleep(5 * time.Second)
+	delayedPath := readRenamerPath()
+	resume()
+	require.NoError(t, errors.Join(<-results, <-results))
+	require.Equal(t, []string{b + "/second", a + "/third"}, []string{delayedPath, readPath()})
+}

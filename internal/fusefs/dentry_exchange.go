@@ -37,9 +37,9 @@ type exchangedDentry struct {
 // dentryExchange is the state of the thread that swaps two dentries.
 type dentryExchange struct {
 	sides [2]exchangedDentry
-	// usesHandles means that the parents are opened by their node ids, because one of them is below a dentry that cannot move yet.
-	usesHandles bool
-	startTime   time.Duration
+	// usesOldNames means that the parents are opened with openByOldNames, because one of them is below a dentry that cannot move yet.
+	usesOldNames bool
+	startTime    time.Duration
 	// renamingThread is 0 until the thread has opened both parents.
 	renamingThread atomic.Uint32
 	// hasFoundAlias means that the path of a parent leads to another of its node ids.
@@ -104,8 +104,8 @@ func (o *operations) exchangeDentries(ctx context.Context, swap *dentryExchange)
 }
 
 func (o *operations) openExchangedParent(swap *dentryExchange, side *exchangedDentry, root string) (int, error) {
-	if swap.usesHandles {
-		return o.server.openByNodeID(0, side.entry.Parent)
+	if swap.usesOldNames {
+		return o.openByOldNames(root, side.entry.Parent)
 	}
 	return mountPath{root, side.parentNames}.openDirectory(func() {})
 }
@@ -175,11 +175,14 @@ func hideMounts(deviceNumber uint64) error {
 	return nil
 }
 
-// tryAnswerExchange answers the LOOKUP and RENAME requests of runExchange's renameat2.
+// tryAnswerExchange answers the LOOKUP and RENAME requests of runExchange's renameat2, and those of openByOldNames.
 func (o *operations) tryAnswerExchange(ctx context.Context, e *exchange) (_ fuse.Status, isAnswered bool) {
 	header := e.request.GetHeader()
 	swap := o.findExchange(header.Pid)
 	switch {
+	case header.Opcode == transport.OpLookup && o.oldNameWalks.Get(header.Pid) != nil:
+		getArguments[fuse.InHeader](e)
+		return o.confirmDentry(ctx, nodeid.Entry{Parent: header.NodeId, Name: e.takeName()}, makeResult[fuse.EntryOut](e)), true
 	case swap == nil:
 	case header.Opcode == transport.OpLookup:
 		getArguments[fuse.InHeader](e)

@@ -33,7 +33,8 @@ type operations struct {
 	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
 	retries  retry.Table
-	// dentryMoves and removedVictims are keyed by thread.
+	// dentryMoves, oldNameWalks and removedVictims are keyed by thread.
+	oldNameWalks   sparse.Map[uint32, *uint64]
 	dentryMoves    sparse.Map[uint32, *dentryMove]
 	removedVictims sparse.Map[uint32, *removedVictim]
 	runningChanges runningChanges

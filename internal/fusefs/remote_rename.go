@@ -134,7 +134,7 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	defer o.followingRename.Unlock()
 	return o.runWithUncoveredRoot(func(root string) error {
 		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}}
-		defer follower.releaseHandles()
+		defer follower.releasePaths()
 		return follower.followDirectory(ctx, ancestors, node, &attributes)
 	})
 }

@@ -3,7 +3,9 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
@@ -29,7 +31,7 @@ type renameFollower struct {
 	releases []func()
 }
 
-func (f *renameFollower) releaseHandles() {
+func (f *renameFollower) releasePaths() {
 	for _, release := range f.releases {
 		release()
 	}
@@ -50,7 +52,7 @@ func (f *renameFollower) followDirectory(ctx context.Context, ancestors []vfs.At
 }
 
 // followPath gives each of ancestors its name, from the root down, and returns a path of the last one. One whose name a waiting
-// occupant has was renamed after that, as in "mv a b/x; mv b a". It keeps its old name for now, and the path starts at its node id.
+// occupant has was renamed after that, as in "mv a b/x; mv b a". It keeps its old name for now, and the path starts at its dentry.
 func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attributes) (mountPath, error) {
 	path, isReachable := mountPath{root: f.root}, true
 	for index := range ancestors {
@@ -62,9 +64,10 @@ func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attribu
 			path.names = append(path.names, ancestor.Name)
 		} else if !errors.Is(err, errCyclicMove) {
 			return mountPath{}, err
+		} else if path.root, err = f.openKnownDirectory(ctx, ancestor.Inode); err != nil {
+			return mountPath{}, err
 		} else {
-			root, release := f.server.openOnIsolatedThread(ctx, ancestor.Inode, func() (int, error) { return f.openKnownDirectory(ancestor.Inode) })
-			path, isReachable, f.releases = mountPath{root: root}, root != "", append(f.releases, release)
+			path.names, isReachable = nil, path.root != ""
 		}
 	}
 	if !isReachable {
@@ -73,14 +76,53 @@ func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attribu
 	return path, nil
 }
 
-// openKnownDirectory opens a dentry that the kernel has of inode, and needs an isolated thread.
-func (o *operations) openKnownDirectory(inode uint64) (int, error) {
-	for _, node := range append(o.server.directories.ListAliases(inode), inode) {
-		if o.server.directories.GetName(node) != "" {
-			return o.server.openByNodeID(0, node)
+// openKnownDirectory returns a path of the dentry that the kernel has of inode, or "" if it has none.
+func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (string, error) {
+	for _, node := range append(f.server.directories.ListAliases(inode), inode) {
+		if _, isKnown := f.server.directories.AppendReversedPath(nil, node); !isKnown {
+			continue
 		}
+		var path string
+		release, err := runOnIsolatedThread(ctx, func() error {
+			descriptor, err := f.openByOldNames(f.root, node)
+			path = f.server.proc.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
+			return err
+		})
+		if f.releases = append(f.releases, release); err != nil {
+			return "", err
+		}
+		return path, nil
 	}
-	return -1, unix.ENOENT
+	return "", nil
+}
+
+// openByOldNames opens the dentry of node by the names that the kernel has, which its lookups confirm. It needs an isolated thread.
+func (o *operations) openByOldNames(root string, node uint64) (int, error) {
+	names, isKnown := o.server.directories.AppendReversedPath(nil, node)
+	if !isKnown {
+		return -1, unix.ENOENT
+	}
+	thread := uint32(unix.Gettid())
+	o.oldNameWalks.Set(thread, &node)
+	defer o.oldNameWalks.Remove(thread, &node)
+	slices.Reverse(names)
+	return mountPath{root, names}.openDirectory(func() {})
+}
+
+// confirmDentry answers a LOOKUP of openByOldNames. Its errors invalidate nothing.
+func (o *operations) confirmDentry(ctx context.Context, entry nodeid.Entry, out *fuse.EntryOut) fuse.Status {
+	node, inode := o.server.directories.FindNode(entry)
+	if node == 0 { // fuse_dentry_revalidate treats ENOMEM like EINTR, but isBusyLookup does not, so an unhashed dentry ends the attempts.
+		return fuse.Status(unix.ENOMEM)
+	}
+	attributes, err := o.fs.GetNeededAttributes(ctx, inode, func() bool { return false })
+	if err != nil {
+		return fuse.Status(unix.ENOMEM)
+	} else if o.moveLog.isMoving(inode) || o.server.directories.GetEntry(node) != entry || !o.server.directories.TryRepeatLookup(node) {
+		return fuse.EINTR
+	}
+	out.NodeId, out.Attr = node, o.convertAttributes(&attributes)
+	return fuse.OK
 }
 
 // followComponent vacates the name of directory in parentPath, and moves node there unless that is 0.
@@ -99,7 +141,7 @@ func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPa
 			return err // The move of an outer occupant may not need this name.
 		case errors.Is(err, errCyclicMove) && f.hasMetLocalRename:
 			return unix.ESTALE
-		case isBusyLookup(err), errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST), ctx.Err() != nil:
+		case isBusyLookup(err), errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST), errors.Is(err, unix.ENOMEM), ctx.Err() != nil:
 			return err // The next attempt reads the names again.
 		}
 		// The kernel refuses the exchange, or it has missed several renames of one directory. The occupant's own broadcast replaces this name.
@@ -133,7 +175,7 @@ func (f *renameFollower) moveOccupant(ctx context.Context, parentPath mountPath,
 	if err != nil {
 		return err
 	}
-	return f.exchangeDentries(ctx, &dentryExchange{usesHandles: parentPath.root != f.root || otherPath.root != f.root, sides: [2]exchangedDentry{
+	return f.exchangeDentries(ctx, &dentryExchange{usesOldNames: parentPath.root != f.root || otherPath.root != f.root, sides: [2]exchangedDentry{
 		{node: node, inode: directory.Inode, entry: entry, parentNames: otherPath.names},
 		{node: occupant.node, inode: occupant.inode, entry: occupant.entry, parentNames: parentPath.names},
 	}})

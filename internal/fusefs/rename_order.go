@@ -72,14 +72,27 @@ func (r *orderedRename) commit(ctx context.Context, rename func() error) error {
 		return unix.EBUSY
 	}
 	// A traced or io_uring caller keeps the kernel's locks, so only a refusal ends its deadlock with the broadcast.
-	timeout, refusal := untracedRenameTimeout, unix.ESTALE
-	if r.mayBeRetry {
-		timeout, refusal = healthyInterruptDelay, unix.EBUSY
-	}
-	if err := r.repeatWhilePending(ctx, timeout, rename); !errors.Is(err, errPendingBroadcast) {
+	if !r.mayBeRetry {
+		r.delayRetry()
+		return unix.ESTALE
+	} else if err := r.repeatWhilePending(ctx, untracedRenameTimeout, rename); !errors.Is(err, errPendingBroadcast) {
 		return err
 	}
-	return refusal
+	return unix.EBUSY
+}
+
+// delayRetry makes the kernel's retry wait for the broadcasts in its first GETATTR, where it holds no lock. See waitBeforeGetAttributes.
+func (r *orderedRename) delayRetry() {
+	delay := &dentryRepair{thread: r.header.Pid, noteApplied: func() {}, finished: make(chan struct{})}
+	delay.blocksThread.Store(true)
+	r.dentryRepairs.update(func(running []*dentryRepair) []*dentryRepair { return append(running, delay) })
+	go func() {
+		defer close(delay.finished)
+		r.waitForPendingBroadcasts(context.Background(), r.directories, wait.GetMonotonicTime()+retry.MaxDelay)
+		r.dentryRepairs.update(func(running []*dentryRepair) []*dentryRepair {
+			return slices.DeleteFunc(running, func(other *dentryRepair) bool { return other == delay })
+		})
+	}()
 }
 
 // repeatWhilePending returns errPendingBroadcast once timeout has passed since rename first returned that.

@@ -296,7 +296,7 @@ func TestPathsFollowExchangesFromAllNodes(t *testing.T) {
 	})
 }
 
-// The node cannot restart this caller, whose first attempt ends with ESTALE after 2 s.
+// The node cannot restart this caller, so the kernel repeats its call after ESTALE.
 func TestTracedRenameWaitsForThePreviousBroadcast(t *testing.T) {
 	t.Parallel()
 	cluster, resume := delayBroadcasts(t)

@@ -148,6 +148,7 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 	} else if err := s.attachDevice(fs, state.MountPoint, options, true); err != nil {
 		return err
 	}
+	s.ApplyReadOnlyOption(options)
 	s.device.ImportRequests(state.Connection.Requests)
 	s.directories.Import(state.Directories)
 	if err := s.importHandles(state); err != nil {

@@ -57,6 +57,12 @@ func (s *Server) waitForSizeRaise(ctx context.Context) error {
 // runRequestBetweenSizeRaises is runRequest, but repeats a request that a raise has overlapped, if the kernel uses its size after the reply.
 // For such a request it returns the file's handle, and otherwise nil. The caller must then write the reply itself, and call FinishSizeReply.
 func (s *Server) runRequestBetweenSizeRaises(cancel <-chan struct{}, e *exchange) (_ fuse.Status, sizeHandle *uint64) {
+	// These two precede the waits of runRequest, after which the RENAME of an exchange could get EINTR.
+	if status, isAnswered := s.operations.tryAnswerExchange(interruption(cancel), e); isAnswered {
+		return status, nil
+	} else if s.isRefusedAsReadOnly(e.request) {
+		return fuse.EROFS, nil
+	}
 	for {
 		raiseCount := s.noteSizeRaises()
 		status := s.runRequest(cancel, e)

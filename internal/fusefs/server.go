@@ -48,7 +48,6 @@ type Server struct {
 	proc           *procinfo.Reader
 	device         *transport.Device
 	mountPoint     string
-	isReadOnly     bool
 	operations     *operations
 	sizeBarriers   dcache.BarrierSet
 	xattrBarriers  dcache.BarrierSet
@@ -120,8 +119,6 @@ func (s *Server) attachDevice(fs *vfs.FileSystem, resolvedMountPoint string, opt
 	} else if err := s.startWatchdog(resolvedMountPoint, fs.GetIncarnation(), isStandby); err != nil {
 		return err
 	}
-	s.isReadOnly = transport.GetMountAttributes(options)&unix.MOUNT_ATTR_RDONLY != 0
-	s.state.SetReadOnly(s.isReadOnly)
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, parentLinks: parentLinks{proc: s.proc}, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{Proc: s.proc, FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }
@@ -286,11 +283,6 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if status, isAnswered := s.tryAnswerReload(e); isAnswered {
 		return status
-	} else if status, isAnswered := s.operations.tryAnswerExchange(interruption(cancel), e); isAnswered {
-		return status
-	}
-	if s.isReadOnly && needsWritableMount(e.request) && !dcache.IsOwnThread(e.request.GetHeader().Pid) {
-		return fuse.EROFS
 	}
 	waitAfterMachinePause()
 	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
@@ -308,13 +300,6 @@ func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	}
 	s.noteStoreTimes(interruption(cancel), e.request)
 	return s.runUnlessStopping(cancel, e)
-}
-
-// needsWritableMount reports whether r can only come through a writable mount, such as a bind mount of a read-only one.
-func needsWritableMount(r transport.Request) bool {
-	opcode := r.GetHeader().Opcode
-	return isChange(r) || opcode == transport.OpTemporaryFile ||
-		(opcode == transport.OpOpen && transport.CastPrefix[fuse.OpenIn](r).Flags&unix.O_ACCMODE != unix.O_RDONLY)
 }
 
 func isTruncation(r transport.Request) bool {

@@ -236,6 +236,7 @@ func (e *environment) createMount(ctx context.Context) (*mount, error) {
 	} else if err := m.server.Mount(m.fs, e.config.Disk, e.config.MountPoint, e.config.MountOptions); err != nil {
 		return nil, errors.Join(err, leaveVolume(m.fs))
 	}
+	m.server.ApplyReadOnlyOption(e.config.MountOptions)
 	m.startServing()
 	return m, nil
 }

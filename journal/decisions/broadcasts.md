@@ -34,7 +34,6 @@ A refusal until the inode's update would miss a call whose check precedes that u
 
 To move a dentry, the recipient looks the new name up and answers with the old node id. That needs the kernel's lock of the new parent, which a rename on that node can hold
 while it waits for this one. So after 50 ms the renaming node replies, and stops its caller with `ptrace` until the acknowledgements have arrived.
-In an exchange, the first lookup would invalidate the other directory's dentry, so that one first gets a substitute name.
 
 The first version left a lookup that overtakes the broadcast as a race. But beside a shell loop that polled the name, an independent check lost 5 to 23 of 30 mounts and up to 30 of 30 watches.
 `fuse_dentry_revalidate` passes `EINTR` on without `d_invalidate`. So a LOOKUP whose reply would invalidate a moved directory's dentry, or give it a second inode, gets that, and `ptrace` restarts its call after the move.
@@ -58,6 +57,33 @@ Now `mountPath` opens one component at a time with `O_PATH`, and the walks to th
 
 The refresh of a directory's permissions on a node without file handles had the same limit, and took `ENAMETOOLONG` for success. It uses `mountPath` too; that was read in the code, and has no test of its own.
 The walker of the dentry cache still skips a long path, which only leaves it uncached.
+
+### Exchanges and overlapping renames
+
+The lookup of a new name would invalidate another moved directory that still has it. The third version gave that occupant a substitute name, `.leasefs-moved-ID`, and an independent check saw it in 11 of 1,202 `getcwd` results beside exchanges.
+
+- **An exchange** is repeated with `renameat2` on a private clone of the mount. Its two lookups confirm the old node ids after checking the store under `lock_rename`, and its RENAME succeeds without a commit, so `vfs_rename` calls `d_exchange`.
+  That RENAME never gets `EINTR` or `ENOENT`, after which `fuse_rename_common` invalidates both dentries. Watches get the exchange's events. A reload waits for the call, because the successor would commit it.
+- **A mount point** gives `EBUSY` only in the caller's namespace (`is_local_mountpoint`), so the thread repeats the call in a private one without the volume's mounts.
+- **The option `ro`** made the superblock read-only, for which `mnt_want_write` refuses any rename. It is now a mount attribute, which the clone clears. The node answers `EROFS` to a writable bind mount, so it can still spare lock holders.
+- **A cross-directory exchange locks both directories**, whose holder can be waiting for the move in a GETATTR. After 50 ms that call gets `ESTALE`, and the kernel repeats it without the lock. This has no test of its own.
+- **In a chain** (`mv b c; mv a b`), the occupant first moves to its own stored name. In `mv a b/x; mv b a`, its new parent is opened by its old name, which that lookup confirms, and moves afterwards. A file handle also worked, but needs `CAP_DAC_READ_SEARCH`.
+- **A rotation of three names** needs a second rename of one directory, so that now commits only after the first one's broadcast. The earliest missed rename in any cycle then took an occupied name, so it is an exchange, and the cycle has two members.
+  The check is one scan of the recall keys, between the read of the record and the commit. After 10 ms the caller gets `EBUSY` and is restarted. One that cannot be gets `ESTALE`, and its retry waits in its first GETATTR. If a further rename has overtaken it, it gets `EBUSY` after 2 s (E54).
+  Waiting under the locks in the retry too blocked the broadcast, and took up to 22 s.
+
+| Option for rotations | Verdict |
+|---|---|
+| Exchange in any order | Not built. `getcwd` would return another directory's path, which is worse than one that does not exist |
+| Replay the intermediate names | Not built. The bundled store reads no old revision, and a dentry that has already jumped to its present name can occupy an intermediate one |
+| One directory rename at a time in the cluster | Not built. It limits all nodes together to one rename for each broadcast |
+| **One at a time for each directory** | Chosen. Medians of 200 renames on 3 nodes of a loaded machine: 2.75, 3.51 and 2.60 ms before, and 3.06, 3.58 and 2.51 ms after. The scan grows with the number of recalls in flight |
+
+With that rule alone, three nodes that exchanged 3 or 4 names still showed the substitute in 2 of 7 runs of 10 s. A node replies to its own rename after the other nodes' acknowledgements, and those can rename the directory again meanwhile.
+It then saw a false cycle, or acknowledged the reversal of a rename that its kernel had yet to apply. It now waits for that reply first. Six further runs, with about 2.5 million `getcwd` calls, had no substitute and no stall.
+That window is too short for a test: the mutant passes `TestPathsFollowExchangesFromAllNodes` 5 of 5 times. In those runs, 3 of about 5,600 sequences with `../NAME` got `ESTALE` (E54).
+
+Renames of different directories on one path still overlap. Until both have returned, `getcwd` can combine the new name of one with the old name of the other.
 
 ## Cost
 
@@ -98,9 +124,22 @@ The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also rea
 |---|---|---|
 | A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner, or a member of the new group who sets or keeps the setgid bit, gets `EPERM`, without an effect (E49) | The change must not wait for that node forever, and the table above |
 | A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | W12 | The next section |
-| The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | A thread has one tracer. `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever |
+| The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | None; this case is open. A thread has one tracer, and `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever. But the second could be refused before its commit, through a common key, and the first could then wait without a timeout. That is not built |
 
 A node moves no dentry once its mount point no longer leads to its mount, which the manual requires.
+
+### Where a substitute name remains
+
+In Linux 6.12.124, a dentry changes its name only in `__d_move`. A FUSE mount reaches that through `d_splice_alias`, which needs a name without a hashed dentry, and through `vfs_rename`; `fs/fuse` calls neither `d_move` nor `d_exchange`.
+No notification, open flag, file in `/proc`, signal or `ptrace` request moves one, and freeing a name by `d_invalidate` fails `getcwd` and detaches mounts. So a cycle ends by an exchange, or through a further name.
+
+| Case | Proof | Duration |
+|---|---|---|
+| The node has lost its lease, and missed a rotation, or a directory's move into the successor of its name | Renames must not wait for it, so the history is unbounded and not kept. `d_exchange` swaps only two dentries, and any other first step gives one a path that it may never have had | Until the occupant's own update |
+| The kernel refuses the node's `renameat2` | `mnt_want_write` after an administrator's `remount,ro`; `security_path_rename` or `security_inode_rename`; `may_delete` for an owner that the node's user namespace lacks; `EBUSY` for a mount point if the node is in a chroot whose root is no mount. All precede the request | Until the occupant's own broadcast |
+| The directory, or the parent in an exchange, has a second node id | A name has one hashed dentry, and either inode can be a working directory. The other one needs another name, or `..` would stay wrong. A second id arises if a dentry could not move, as when the mount point no longer leads to the mount | For the directory, as long as both exist |
+
+`EEXIST` used to lead to the substitute also when a later rename had merely changed the name. It now does only if a second node id has that name.
 
 ### Lookups that cannot be restarted
 

@@ -123,6 +123,8 @@ mechanism. The reply deadline acts in `fusefs`, whose unit test covers it with a
 - Three checks rejected documented behavior. A truncation behind a hung disk gives `EIO` after 20 s (seed 6546 at bca7d039). A node with a
   retained store to a mapping is evicted (899 at d9044f4d), and cannot seek in that file (7816 at bca7d039). A first correction accepted the end
   of any incarnation with an unsaved store; the monitor now also requires retained writes at the commit that ends its lease.
+- Store outages reached that truncation timeout too, so its exception for a hung disk is gone again. The timeout now applies only to a call that
+  suspends writeback. Every truncation through FUSE does, and no simulated one.
 
 ## Not simulated
 

@@ -95,8 +95,11 @@ func (c TruncationCall) RemoveSizeLimits(ctx context.Context, size uint64) error
 	if n.getSizeLimit() >= size {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, blockedWritebackTimeout)
-	defer cancel()
+	if c.control != nil { // Otherwise the wait blocks no writeback.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, blockedWritebackTimeout)
+		defer cancel()
+	}
 	return c.waitBeforeReturn(ctx, func() bool { return c.control != nil }, func(ctx context.Context) error {
 		file := metacache.Attributes{Size: size}
 		err := m.lockWithoutSizeLimit(ctx, n, &file, false)

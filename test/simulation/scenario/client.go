@@ -82,8 +82,7 @@ func (c *client) waitBetweenCalls() {
 	time.Sleep(c.random.DrawDuration(c.maxThinkTime/100, c.maxThinkTime))
 }
 
-// errInterruptedAfterChange replaces a vfs.ErrNotificationPending that an interruption explains, or the timeout of a truncation
-// behind a hung disk.
+// errInterruptedAfterChange replaces a vfs.ErrNotificationPending that an interruption explains.
 var errInterruptedAfterChange = errors.New("interrupted after the change")
 
 // invoke makes a call, which a signal may interrupt, and sets its interval.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -171,17 +170,10 @@ func (c *client) saveWrites(f *openFile, writes []*model.FileOperation) outcome 
 	return result
 }
 
-// sizeLimitRemovalTimeout is how long a truncation that has taken effect waits for a page fill before it fails with EIO.
-const sizeLimitRemovalTimeout = 20 * time.Second
-
 func (c *client) truncateFile(f *openFile, previous *model.FileOperation) *model.FileOperation {
 	operation := &model.FileOperation{Kind: model.Truncate, Offset: c.drawOffset(), Previous: previous}
 	c.callFile(f, operation, func(ctx context.Context) error {
-		start := time.Now()
 		_, err := f.fs.SetAttributes(ctx, f.inode, vfs.AttributeChange{Size: &operation.Offset})
-		if errors.Is(err, vfs.ErrNotificationPending) && time.Since(start) >= sizeLimitRemovalTimeout && f.diskHung.isActive() {
-			return errInterruptedAfterChange
-		}
 		return err
 	})
 	return operation

@@ -249,6 +249,18 @@ func (f *File) NoteWritableFill(w *Writer) {
 // NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
 func (f *File) NoteRelease(w *Writer) { f.update(w, func() { w.isReleased = true }) }
 
+// FinishReleased precedes a new name, which must not overtake the Close of a released handle.
+func (f *File) FinishReleased() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		if w.isReleased {
+			f.markRefusedWrite(w)
+			f.closeLast(w)
+		}
+	}
+}
+
 // Tick is periodic. It revises a presumed last close that no release has followed: the descriptor has passed through a socket, or to
 // a child that executes no program. A handle that can read may remain for a mapping, so it needs a NoteWritableFill.
 func (f *File) Tick() {

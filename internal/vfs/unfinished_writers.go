@@ -156,6 +156,16 @@ func (n *inode) storeLoss(ctx context.Context, s *session) {
 	}
 }
 
+// storeRelease removes the entry of released handles before a new name that this node's edit of the record does not accompany.
+func (n *inode) storeRelease(ctx context.Context, s *session) error {
+	// Close removes the writer before its commit, so the handle is the evidence.
+	if !n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && h.isReleased.Load() }) {
+		return nil
+	}
+	n.completeness.FinishReleased()
+	return s.storeCompleteness(ctx, n, filedata.KeepLock)
+}
+
 // failUnfinishedHandles follows the end of s, whose revocation marks the file. Nobody else can use a file without a name, so its handles keep working.
 func (n *inode) failUnfinishedHandles(s *session) {
 	record := n.GetRecord()
@@ -209,6 +219,7 @@ func (n *inode) probeWriters(ctx context.Context, s *session, minimumKind meta.W
 func serveWriterProbe(s *session, probe kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(probe.Key, 1))
 	defer s.fs.table.release(n)
+	_ = n.storeRelease(s.Lifetime, s) // After a failure the entry stays, as for an open file.
 	if n.storeLoss(s.Lifetime, s); !n.completeness.HasLoss() && !s.fs.config.Kernel.HasConnectionEnded() {
 		var operation kv.Operation
 		lock.PlanAcknowledgement(&operation, probe)

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"context"
 	"sync"
 	"syscall"
 	"testing"
@@ -49,6 +50,17 @@ func TestWriterEntryOutlastsEachFlushOfADuplicate(t *testing.T) {
 // A snapshot or a crash would otherwise mark a complete file under its final name.
 func TestNewNameFollowsTheRemovalOfTheWriterEntry(t *testing.T) {
 	t.Parallel()
+	requireNoEntryAfterNewName(t, (*vfs.Handle).Flush, false)
+}
+
+// The node takes the last close for that of a duplicate if the process has the file open twice.
+func TestNewNameFollowsTheRemovalOfTheEntryOfAReleasedHandle(t *testing.T) {
+	t.Parallel()
+	t.Run("same node", func(t *testing.T) { requireNoEntryAfterNewName(t, (*vfs.Handle).FlushDuplicate, false) })
+	t.Run("other node", func(t *testing.T) { requireNoEntryAfterNewName(t, (*vfs.Handle).FlushDuplicate, true) })
+}
+
+func requireNoEntryAfterNewName(t *testing.T, flush func(*vfs.Handle, context.Context, uint64) error, isRemote bool) {
 	for name, publishFile := range map[string]func(t *testing.T, fs *vfs.FileSystem, directory, file uint64) error{
 		"rename": func(t *testing.T, fs *vfs.FileSystem, directory, _ uint64) error {
 			return fs.Rename(t.Context(), directory, "output", directory, "published", vfs.RenameReplace)
@@ -78,7 +90,10 @@ func TestNewNameFollowsTheRemovalOfTheWriterEntry(t *testing.T) {
 					require.NoError(t, err)
 					require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{Owner: childOwner}))
 					require.Len(t, readRecord(t, v, file.Inode).UnfinishedWriters, 1)
-					flushAsOwner(t, handle, childOwner)
+					require.NoError(t, flush(handle, t.Context(), childOwner))
+					if isRemote {
+						fs = startNode(t, v, func() memstore.Delivery { return memstore.Delivery{} })
+					}
 					closeHandle := sync.OnceFunc(handle.Close)
 					defer closeHandle()
 					if handle.NoteRelease(); isCloseRunning {

@@ -235,3 +235,19 @@ func TestRestoreMarksNoClosedOutputOfAKilledNode(t *testing.T) {
 	cluster.Run("snapshot", "restore", "killed").RequireSuccess(t)
 	require.Empty(t, listLossCauses(t, cluster))
 }
+
+// A second open of the file hides the last close from node 0, which dies after the rename and before it has processed the RELEASE.
+func TestCrashMarksNoRenamedOutputThatWasOpenTwice(t *testing.T) {
+	t.Parallel()
+	hookDirectory := t.TempDir()
+	hookPath := filepath.Join(hookDirectory, "all", string(hook.BeforeHandleClose))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o755))
+	testfs.WriteFile(t, hookPath, "block")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	const script = `exec 3> "$0" 4<> "$0"; echo complete >&3; exec 3>&- 4>&-; mv "$0" "$1"`
+	require.NoError(t, exec.Command("sh", "-ec", script, cluster.GetMount(0, "temporary"), cluster.GetMount(0, "output")).Run())
+	cluster.GetNode(0).Kill()
+	require.NoError(t, os.Remove(hookPath))
+	require.NoError(t, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "accepted")))
+	testfs.RequireContent(t, cluster.GetMount(1, "accepted"), "complete\n")
+}

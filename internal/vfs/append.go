@@ -39,9 +39,8 @@ func (f fileHooks) LockForAppend(ctx context.Context, cached *metacache.Inode, l
 	return err
 }
 
-func (f fileHooks) AppendAndUnlock(ctx context.Context, cached *metacache.Inode, data []byte, reservation *alloc.Reservation) error {
+func (f fileHooks) AppendUnderLock(ctx context.Context, cached *metacache.Inode, data []byte, reservation *alloc.Reservation) error {
 	s, n := f.session, getInode(cached)
-	defer n.Mutex.Unlock()
 	options := filedata.WriteOptions{ClearsPrivileges: true, IsSynchronous: true, ReservesSpace: true, CallReservation: reservation}
 	if err := s.data.BufferWrite(ctx, &n.data, n.data.GetWorkingRecord().Size, data, options); err != nil || n.data.GetBuffer() == nil {
 		return err

@@ -102,10 +102,13 @@ func (fs *FileSystem) StartTruncationRequest(number uint64, interrupt func()) (f
 // fileContent implements kernelcopy.Content, inodelock.Handles and filedata.Handles.
 type fileContent struct{ inode *inode }
 
+func (c fileContent) GetLatestSize() (*meta.Inode, uint64) {
+	return c.inode.appends.GetLatestSize(c.GetWorkingRecord)
+}
+
 func (c fileContent) GetWorkingRecord() *meta.Inode { return c.inode.data.GetWorkingRecord() }
 func (c fileContent) HasUnpublishedWrites() bool    { return c.inode.data.HasUnpublishedWrites() }
 func (c fileContent) HasPendingAppends() bool       { return c.inode.appends.IsPending() }
-func (c fileContent) CountBlockedBytes() uint64     { return c.inode.appends.CountBlockedBytes() }
 func (c fileContent) CountWriters() int             { return c.inode.open.countWriters() }
 func (c fileContent) IsAwaitingPiece() bool         { return c.inode.split.IsAwaitingPiece() }
 func (c fileContent) IsOpen() bool                  { return c.inode.open.countHandles() > 0 }

@@ -106,8 +106,16 @@ func (s *session) waitForBufferSpace(ctx context.Context, n *inode, change Attri
 
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.
 func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
-	if record := n.GetRecord(); n.GetMode() == metacache.Unlocked && !record.IsDirectory() && !record.SharedAppend {
-		return metacache.GetAttributesOf(record), nil
+	record, size := n.appends.GetLatestSize(func() *meta.Inode {
+		if n.GetMode() != metacache.Unlocked { // The record lacks any buffered writes.
+			return nil
+		}
+		return n.GetRecord()
+	})
+	if record != nil && !record.IsDirectory() {
+		attributes := metacache.GetAttributesOf(record)
+		attributes.Size = size
+		return attributes, nil
 	}
 	attributes, err := s.appender.GetAttributes(s.Lifetime, &n.appends)
 	if attributes.MayHaveOldTimes {

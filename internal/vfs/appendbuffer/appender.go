@@ -27,8 +27,8 @@ import (
 type Files interface {
 	// LockForAppend returns with the inode's Mutex and the exclusive lock held. With mayShare, it can return appendlog.ErrSharedAppend.
 	LockForAppend(ctx context.Context, n *metacache.Inode, length int, mayShare bool) error
-	// AppendAndUnlock follows LockForAppend. It succeeds once data is in the inode's buffer, even if that is retained.
-	AppendAndUnlock(ctx context.Context, n *metacache.Inode, data []byte, reservation *alloc.Reservation) error
+	// AppendUnderLock follows LockForAppend. It succeeds once data is in the inode's buffer, even if that is retained.
+	AppendUnderLock(ctx context.Context, n *metacache.Inode, data []byte, reservation *alloc.Reservation) error
 	// MayRetain reports whether appends are kept after their publication has failed with err.
 	MayRetain(n *metacache.Inode, err error) bool
 	// ReportLostWrites marks the file and fails its writers. StoreLoss commits that mark, if any.

@@ -45,8 +45,8 @@ type Buffer struct {
 	isActive, isIdle, isMaintained atomic.Bool
 	// syncCount is the number of running calls of Sync.
 	syncCount atomic.Int32
-	// lockWait is written under publishing.
-	lockWait atomic.Pointer[appendLockWait]
+	// lockWaitSequence is odd while a publication waits for the exclusive lock, before any of its data is written.
+	lockWaitSequence atomic.Uint64
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -58,6 +58,10 @@ type Buffer struct {
 
 	mutex sync.Mutex
 	data  []byte
+	// publishingByteCount is the length of the appends that the running publication has taken from data and not committed.
+	publishingByteCount int
+	// isCommitting means that a version of the file may already have those.
+	isCommitting bool
 	// hasAcceptedData means that data has an append whose call does not wait for the publication.
 	hasAcceptedData bool
 	// reservation has the blocks for data, and is valid only if that is not empty.
@@ -95,7 +99,7 @@ func (a *Appender) Publish(ctx context.Context, b *Buffer) error {
 	}
 	b.mutex.Lock()
 	data, reservation, hasAcceptedData := b.data, b.reservation, b.hasAcceptedData
-	b.data, b.hasAcceptedData = nil, false
+	b.data, b.publishingByteCount, b.hasAcceptedData = nil, len(data), false
 	b.mutex.Unlock()
 	if len(data) == 0 {
 		return nil
@@ -138,7 +142,7 @@ func (b *Buffer) dropData(dirtyBytes *atomic.Int64) {
 		b.reservation.Release()
 	}
 	dirtyBytes.Add(-int64(len(b.data)))
-	b.data, b.hasAcceptedData = nil, false
+	b.data, b.publishingByteCount, b.hasAcceptedData = nil, 0, false
 	b.retention.Clear()
 	b.isPending.Store(false)
 }
@@ -204,7 +208,10 @@ func (a *Appender) commitAppendRecord(b *Buffer, chunks []meta.Chunk) error {
 	a.config.Allocator.LogAllocated(&operation, chunks)
 	isUnregistered := b.syncCount.Load() > 0 && a.planUnregistration(b, &operation)
 	a.planWithdrawal(b, &operation)
-	_, err := a.config.Subscriptions.CommitChanges(&operation, txn.Change{Inode: b.inode, AffectsKernels: true, IsSharedAppend: true})
+	err := b.runCommit(func() error {
+		_, err := a.config.Subscriptions.CommitChanges(&operation, txn.Change{Inode: b.inode, AffectsKernels: true, IsSharedAppend: true})
+		return err
+	})
 	if isUnregistered && err != nil {
 		b.registeredAppender.Store(a)
 	}
@@ -292,12 +299,13 @@ func (a *Appender) Append(ctx context.Context, b *Buffer, writer Writer, data []
 
 // appendExclusively succeeds once data is in the inode's buffer, even if that is retained.
 func (a *Appender) appendExclusively(ctx context.Context, b *Buffer, data []byte, reservation *alloc.Reservation, mayShare bool) error {
-	b.lockWait.Store(&appendLockWait{len(data)})
+	b.lockWaitSequence.Add(1)
 	err := a.files.LockForAppend(ctx, b.inode, len(data), mayShare)
-	if b.lockWait.Store(nil); err != nil {
+	if b.lockWaitSequence.Add(1); err != nil {
 		return err
 	}
-	return a.files.AppendAndUnlock(ctx, b.inode, data, reservation)
+	defer b.inode.Mutex.Unlock()
+	return b.runCommit(func() error { return a.files.AppendUnderLock(ctx, b.inode, data, reservation) })
 }
 
 // StartDrop follows the end of the incarnation, and precedes the inode's Mutex. It waits for a running publication, and admits none until FinishDrop.

@@ -39,7 +39,7 @@ func (b *Buffer) tryRetain(data []byte, reservation *alloc.Reservation, hasAccep
 	} else if len(b.data) > 0 {
 		reservation.Merge(b.reservation)
 	}
-	b.data, b.reservation = append(data, b.data...), reservation
+	b.data, b.publishingByteCount, b.reservation = append(data, b.data...), 0, reservation
 	return true
 }
 
@@ -63,8 +63,6 @@ func (a *Appender) getAttributesWithRetainedAppends(ctx context.Context, b *Buff
 	}
 	defer b.publishing.Unlock()
 	attributes, err := a.files.GetAttributesWithoutAppends(ctx, b.inode)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	attributes.Size += uint64(len(b.data))
+	b.addUnpublishedBytes(&attributes)
 	return attributes, err
 }

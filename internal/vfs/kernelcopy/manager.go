@@ -38,8 +38,8 @@ type Content interface {
 	GetWorkingRecord() *meta.Inode
 	HasUnpublishedWrites() bool
 	HasPendingAppends() bool
-	// CountBlockedBytes returns the length of the shared appends that wait for the exclusive lock.
-	CountBlockedBytes() uint64
+	// GetLatestSize is appendbuffer.Buffer.GetLatestSize for the working record. It requires the inode's Mutex.
+	GetLatestSize() (_ *meta.Inode, size uint64)
 	IsOpen() bool
 	HasReadableHandle() bool
 	AllowsWritableMapping() bool

@@ -180,12 +180,10 @@ func (m *Manager) lockWithLatestSize(ctx context.Context, n *File, file *metacac
 	if err := m.config.Cache.LockInode(ctx, n.inode); err != nil {
 		return err
 	}
-	if latest := n.content.GetWorkingRecord(); latest != nil && !latest.SharedAppend {
-		if size := latest.Size + n.content.CountBlockedBytes(); size != file.Size {
-			*file = metacache.GetAttributesOf(latest)
-			file.Size = size
-			n.AddWritablePages(file)
-		}
+	if latest, size := n.content.GetLatestSize(); latest != nil && size != file.Size {
+		*file = metacache.GetAttributesOf(latest)
+		file.Size = size
+		n.AddWritablePages(file)
 	}
 	n.size.noteReport(file.Size)
 	return nil

@@ -168,13 +168,14 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 			options.NoteBindings = func(source, target uint64, directories []uint64) {
 				sourceInode, targetInode, movedDirectories = source, target, directories
 			}
-			options.CheckMoves = order.checkMoves
+			options.IsBroadcastExclusive, options.CheckMoves = order.checkExclusion, order.checkMoves
 			return order.commit(ctx, func() error {
 				return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 			})
 		},
 	})
-	if err == nil {
+	isCommitted := err == nil
+	if isCommitted {
 		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories)
 	}
 	if !claim.TryAcquire() {
@@ -187,6 +188,9 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	o.failedMoves.noteResult(in.Pid, vfs.Scope{Source: vfs.Name(source), Target: vfs.Name(target)}, status)
 	finishSource(status, sourceInode)
 	finishTarget(status, targetInode)
+	if isCommitted && err != nil && len(movedDirectories) > 0 {
+		go o.followFailedRename(movedDirectories)
+	}
 	return status
 }
 

@@ -18,8 +18,10 @@ import (
 // once each other node has moved it with a lookup of its own. That lookup needs the kernel's locks, which a rename on that node can
 // hold while it waits for this one. A wait of over retry.StallTimeout therefore continues after the reply, with the caller stopped.
 
-// untracedRenameTimeout ends that deadlock for a caller that cannot be stopped. Its rename has taken effect, and the broadcast continues.
+// untracedRenameTimeout limits a wait for a caller that cannot be stopped, after which its rename is refused or its lookup is repaired.
 const untracedRenameTimeout = 2 * time.Second
+
+var errUnacknowledgedRename = errors.New("a directory has been renamed, but another node has not yet updated its kernel")
 
 // waitForOtherKernels precedes the successful reply to a RENAME that has moved directories.
 func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHeader, directories []uint64) error {
@@ -42,11 +44,25 @@ func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHea
 	if o.newCallControl(ctx, header).TryReturnAfter(outcome) {
 		return nil
 	}
-	select {
-	case err := <-outcome:
-		return err
-	case <-time.After(untracedRenameTimeout):
-		return nil
+	// orderedRename excludes the deadlock of two such callers, unless ptrace has failed for a reason that it could not foresee.
+	for {
+		select {
+		case err := <-outcome:
+			return err
+		case <-time.After(healthyInterruptDelay):
+			if o.fs.CheckHealth() == nil {
+				return errUnacknowledgedRename
+			}
+		}
+	}
+}
+
+// followFailedRename moves the dentries of directories, whose rename has taken effect although the kernel has got an error.
+func (o *operations) followFailedRename(directories []uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), retry.MaxDelay)
+	defer cancel()
+	for _, directory := range directories {
+		_ = o.server.FollowRename(ctx, directory) // After a timeout, the next lookup or permission check moves it.
 	}
 }
 

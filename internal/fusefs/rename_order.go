@@ -18,6 +18,9 @@ import (
 // The store has only the present name of a directory. A kernel that had missed two of its renames could find three or more names
 // rotated, which no sequence of moves and exchanges to those names reproduces. So the rename of a directory commits only after the
 // broadcast of its previous one. That broadcast can need this kernel's locks, so a longer wait follows the reply, and the call is restarted.
+//
+// A traced or io_uring caller cannot be stopped, so it waits for its own broadcast under the kernel's locks. Two such renames on different
+// nodes could wait for each other, so each also commits only after the broadcast of the other.
 
 // pendingBroadcastTimeout limits the wait under the kernel's locks. It usually covers the deletion of a completed broadcast's key.
 const pendingBroadcastTimeout = 10 * time.Millisecond
@@ -34,6 +37,15 @@ type orderedRename struct {
 	mayBeRetry bool
 	// directories are those of the last call of checkMoves.
 	directories []uint64
+	// isExclusive is the last result of checkExclusion.
+	isExclusive bool
+}
+
+// checkExclusion is vfs.RemovalOptions.IsBroadcastExclusive. It reports whether the caller is traced or is io_uring.
+func (r *orderedRename) checkExclusion(ctx context.Context) bool {
+	call, isKnown := r.server.proc.ReadCall(ctx, r.header.Pid)
+	r.isExclusive = !isKnown || !call.IsRename() || r.server.proc.ReadTracerProcess(r.header.Pid) != 0
+	return r.isExclusive
 }
 
 // checkMoves is vfs.RemovalOptions.CheckMoves.
@@ -48,7 +60,10 @@ func (r *orderedRename) checkMoves(ctx context.Context, directories []uint64) er
 	if len(r.directories) == 0 {
 		return nil
 	}
-	isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories)
+	isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories, r.isExclusive)
+	if err == nil && !isPending && r.isExclusive && !r.mayBeRetry {
+		isPending, err = r.fs.HasRenameReservation(ctx)
+	}
 	if isPending {
 		return errPendingBroadcast
 	}
@@ -65,10 +80,10 @@ func (r *orderedRename) commit(ctx context.Context, rename func() error) error {
 	control.inode = 0 // No later request may take this restart for its own.
 	control.onStop = func() {
 		// After a failure, the restarted call waits for the store or comes here again.
-		r.waitForPendingBroadcasts(context.Background(), r.directories, wait.GetMonotonicTime()+retry.MaxDelay)
+		r.waitForPendingBroadcasts(context.Background(), wait.GetMonotonicTime()+retry.MaxDelay)
 		outcome <- nil
 	}
-	if control.TryRestartAfter(outcome) {
+	if !r.isExclusive && control.TryRestartAfter(outcome) { // A restart would not end an abandoned reservation.
 		return unix.EBUSY
 	}
 	// A traced or io_uring caller keeps the kernel's locks, so only a refusal ends its deadlock with the broadcast.
@@ -88,7 +103,9 @@ func (r *orderedRename) delayRetry() {
 	r.dentryRepairs.update(func(running []*dentryRepair) []*dentryRepair { return append(running, delay) })
 	go func() {
 		defer close(delay.finished)
-		r.waitForPendingBroadcasts(context.Background(), r.directories, wait.GetMonotonicTime()+retry.MaxDelay)
+		ctx, cancel := context.WithTimeout(context.Background(), retry.MaxDelay)
+		defer cancel()
+		_ = r.fs.ReserveExclusiveRename(ctx, r.directories) // After a failure, the retry waits for the store or is refused.
 		r.dentryRepairs.update(func(running []*dentryRepair) []*dentryRepair {
 			return slices.DeleteFunc(running, func(other *dentryRepair) bool { return other == delay })
 		})
@@ -98,16 +115,16 @@ func (r *orderedRename) delayRetry() {
 // repeatWhilePending returns errPendingBroadcast once timeout has passed since rename first returned that.
 func (r *orderedRename) repeatWhilePending(ctx context.Context, timeout time.Duration, rename func() error) error {
 	err := rename()
-	for deadline := wait.GetMonotonicTime() + timeout; errors.Is(err, errPendingBroadcast) && r.waitForPendingBroadcasts(ctx, r.directories, deadline); {
+	for deadline := wait.GetMonotonicTime() + timeout; errors.Is(err, errPendingBroadcast) && r.waitForPendingBroadcasts(ctx, deadline); {
 		err = rename()
 	}
 	return err
 }
 
-// waitForPendingBroadcasts reports whether the rename broadcasts of directories have ended before the monotonic time deadline.
-func (o *operations) waitForPendingBroadcasts(ctx context.Context, directories []uint64, deadline time.Duration) bool {
+// waitForPendingBroadcasts reports whether the broadcasts that checkMoves has found have ended before the monotonic time deadline.
+func (r *orderedRename) waitForPendingBroadcasts(ctx context.Context, deadline time.Duration) bool {
 	for interval := dcache.PollInterval / 2; wait.GetMonotonicTime() < deadline && wait.Sleep(ctx, interval) == nil; interval = min(2*interval, retry.StallTimeout) {
-		if isPending, err := o.fs.HasPendingRenameBroadcast(ctx, directories); !isPending {
+		if isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories, r.isExclusive); !isPending {
 			return err == nil
 		}
 	}

@@ -10,6 +10,10 @@ const (
 	RenameBroadcast BroadcastKind = 4
 )
 
+// ExclusiveBroadcast is the value of the sender's key of a RenameBroadcast for which its caller waits under the kernel's locks.
+// The volume has at most one such rename at a time.
+const ExclusiveBroadcast = "x"
+
 // Broadcast is the content of such a key. If Recipient equals Sender, the key is part of the change's commit, and means that
 // the other members may not have acknowledged it yet.
 type Broadcast struct {

@@ -67,7 +67,8 @@
 //   - "O" | inode | uint: the incarnation that reclaims an unlinked or truncated file
 //   - "o" | incarnation, sequence | Version 2. uints to the end of the value: unlinked inodes that need no "O" key. Some may be
 //     reclaimed already
-//   - "Z" | - | Empty. Each move of a directory to another parent rewrites it
+//   - "Z" | - | Empty. Each move of a directory to another parent rewrites it. In version 4, ExclusiveBroadcast is a hint that a
+//     caller has reserved the next such broadcast
 //   - "b" | area | Bitmap
 //   - "s" | area ÷ 1,024 | Usage page
 //   - "U", "F" | incarnation, sequence | runs to the end of the value: allocation log, free log
@@ -130,7 +131,8 @@
 //   - "R" | incarnation, inode, sending incarnation, 2 | Empty, version 4: a probe of an unfinished writer, which deletes it once the
 //     inode has its losses
 //   - "R" | incarnation, inode, sending incarnation, 3 or 4 | Empty, version 4: a broadcast of a new owner or ACL (3), or of a directory's
-//     new name (4). Its recipient deletes it once its kernel is current. The sender's own key lasts from the change until all have
+//     new name (4). Its recipient deletes it once its kernel is current. The sender's own key lasts from the change until all have.
+//     That key can have the value ExclusiveBroadcast, whose commit also rewrites the topology key
 //   - "K" | inode, incarnation | Advisory locks to the end of the value: uint owner, first byte, last byte, pid; bool exclusive; uint
 //     kind: 0 fcntl, 1 flock, and in version 2, 2 for an fcntl lock that is known to be a process's; plus 3 while its file is known to
 //     be open

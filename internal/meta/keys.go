@@ -37,7 +37,7 @@ const (
 	ClassCompactionOwner Class = "f" // inode: the incarnation that compacts its appends, while Inode.SharedAppend.
 	ClassOrphan          Class = "O" // inode: the incarnation that is to reclaim its space.
 	ClassOrphanLog       Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
-	ClassTopology        Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
+	ClassTopology        Class = "Z" // Every move of a directory to another parent rewrites it. See also ExclusiveBroadcast.
 
 	ClassLock          Class = "L" // inode, LockKind, incarnation: empty.
 	ClassPin           Class = "P" // inode, incarnation: empty.

@@ -85,6 +85,23 @@ That window is too short for a test: the mutant passes `TestPathsFollowExchanges
 
 Renames of different directories on one path still overlap. Until both have returned, `getcwd` can combine the new name of one with the old name of the other.
 
+### Renames that cannot be stopped
+
+A traced or io_uring caller waits for its broadcast under the kernel's locks, so two of them on different nodes can wait for each other. Such a rename used to return after 2 s, which was wrongly recorded as unavoidable.
+The deadlock needs two commits, and the second can be refused. So the broadcast key of such a rename has a value, and it commits only while no other key has that. Each rewrites the topology key, which makes the check atomic.
+The loser gets `ESTALE`, and its retry waits without locks. The winner waits for all acknowledgements. If `ptrace` fails for another reason, or a node is stuck, a healthy node gives `EIO` after 20 s, and then moves its own dentry.
+
+Three nodes each moved a directory of their own between two parents under `strace`, while all kernels had all three dentries. One run of 10 s each, on a loaded machine:
+
+| Version | Pauses of up to 20 ms | Pauses of up to 300 ms |
+|---|---|---|
+| Return after 2 s | 15 renames, 13 with an old path on another node | 47 renames, 5 with an old path |
+| Exclusion | 17 renames, 5 with `EBUSY` | 93 renames, 2 with `EBUSY` |
+| **Exclusion, and a reservation before the retry** | 254 renames, no error or old path | 163 renames, no error or old path |
+
+The waiting retries woke together, and one that was overtaken had no second retry. So each first writes a hint into the topology key, which others respect for 250 ms.
+If no other kernel had the dentry, the three nodes made 1,410 renames, against 1,809 without the exclusion. Callers that can be stopped pay two reads in `/proc`.
+
 ## Cost
 
 Medians of 200 calls on 8 nodes with one replica, in three alternating runs on four cores of a loaded machine. The cost grows with the number of members.
@@ -124,7 +141,6 @@ The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also rea
 |---|---|---|
 | A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner, or a member of the new group who sets or keeps the setgid bit, gets `EPERM`, without an effect (E49) | The change must not wait for that node forever, and the table above |
 | A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | W12 | The next section |
-| The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | None; this case is open. A thread has one tracer, and `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever. But the second could be refused before its commit, through a common key, and the first could then wait without a timeout. That is not built |
 
 A node moves no dentry once its mount point no longer leads to its mount, which the manual requires.
 

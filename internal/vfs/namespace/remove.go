@@ -30,6 +30,8 @@ type RemovalOptions struct {
 	IsDryRun bool
 	// CheckMoves, if not nil, can refuse a rename. It gets the moved directories after the read of their records, which the commit validates.
 	CheckMoves func(ctx context.Context, directories []uint64) error
+	// IsBroadcastExclusive, if not nil, precedes CheckMoves for a rename that moves a directory. See txn.Transaction.MakeBroadcastExclusive.
+	IsBroadcastExclusive func(ctx context.Context) bool
 	// NoteBindings, if not nil, gets the inodes under the old and new name, or 0, before each commit of a rename.
 	NoteBindings func(source, target uint64, movedDirectories []uint64)
 }

@@ -85,6 +85,11 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 				directories = append(directories, record.Number)
 			}
 		}
+		if len(directories) > 0 && options.IsBroadcastExclusive != nil && options.IsBroadcastExclusive(t.Context()) {
+			if err := t.MakeBroadcastExclusive(); err != nil {
+				return err
+			}
+		}
 		if options.CheckMoves != nil {
 			if err := options.CheckMoves(t.Context(), directories); err != nil {
 				return err

@@ -121,7 +121,11 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 			subscribed, areAppendOnly = append(subscribed, n), append(areAppendOnly, value != nil)
 		}
 		if change.Broadcast != 0 {
-			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), nil)
+			var value []byte
+			if change.IsBroadcastExclusive {
+				value = []byte(meta.ExclusiveBroadcast)
+			}
+			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), value)
 		}
 	}
 	if len(changes) == 1 && changes[0].AffectsKernels && m.files.GetSubscription(changes[0].Inode).notifier.expectsSubscribers() {

@@ -24,6 +24,7 @@ func (t *Transaction) commit() error {
 			meta.PutInode(&t.Operation, edit.record)
 			m.config.Quotas.LogChange(&t.Operation, edit.previous, edit.record)
 		}
+		changes[index].IsBroadcastExclusive = t.isBroadcastExclusive
 		if edit.mayTakeLease {
 			t.edits[index].leased = m.config.Cache.AskForClosingLease(&t.Operation, edit.inode, edit.record)
 		}

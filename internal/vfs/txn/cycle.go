@@ -51,7 +51,7 @@ func (t *Transaction) RequireNoCycle(moves []DirectoryMove) error {
 			}
 		}
 	}
-	if t.Put(topologyKey, nil); !testsAncestors {
+	if t.rewriteTopology(); !testsAncestors {
 		t.RequireRevision(topologyKey, topology.ModRevision)
 		return nil
 	}
@@ -59,4 +59,25 @@ func (t *Transaction) RequireNoCycle(moves []DirectoryMove) error {
 		t.RequireRevision(meta.ClassInode.Key(record.Number), record.Revision)
 	}
 	return nil
+}
+
+// MakeBroadcastExclusive follows RequireNoCycle. It gives the rename's broadcast the value meta.ExclusiveBroadcast, and adds the
+// condition that no other such rename commits after this call. The caller must then check that none is still being broadcast.
+func (t *Transaction) MakeBroadcastExclusive() error {
+	topologyKey := meta.ClassTopology.Key()
+	topology, err := t.manager.incarnation.Client.ReadKey(t.ctx, topologyKey)
+	if err != nil {
+		return err
+	}
+	t.RequireRevision(topologyKey, topology.ModRevision)
+	t.rewriteTopology()
+	t.isBroadcastExclusive = true
+	return nil
+}
+
+func (t *Transaction) rewriteTopology() {
+	if !t.rewritesTopology {
+		t.rewritesTopology = true
+		t.Put(meta.ClassTopology.Key(), nil)
+	}
 }

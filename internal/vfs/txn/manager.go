@@ -31,6 +31,8 @@ type Change struct {
 	EndsUnlocked bool
 	// Broadcast is 0 unless all members must pass the change to their kernels.
 	Broadcast meta.BroadcastKind
+	// IsBroadcastExclusive gives the key of Broadcast the value meta.ExclusiveBroadcast.
+	IsBroadcastExclusive bool
 }
 
 // Files is the layer that buffers file data and notifies other nodes. An attempt calls the first six methods in this order,

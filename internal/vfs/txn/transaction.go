@@ -61,6 +61,8 @@ type Transaction struct {
 	touched  []*metacache.Inode
 	// Victim is the inode that loses a name. Its edit does not depend on the publication of its buffer.
 	Victim *metacache.Inode
+	// These are set for one attempt, by RequireNoCycle and MakeBroadcastExclusive.
+	rewritesTopology, isBroadcastExclusive bool
 	// orphaned is the edited record that loses its last name.
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
@@ -129,6 +131,7 @@ func (m *Manager) Run(ctx context.Context, plan func(*Transaction) error) error 
 		}
 		t.Reset()
 		t.now, t.isFresh, t.KeepsMutex, t.Victim = m.config.Clock.GetNext(), t.attempt > 0, false, nil
+		t.rewritesTopology, t.isBroadcastExclusive = false, false
 		err := plan(t)
 		if err == nil {
 			err = t.commit()

@@ -1,9 +1,9 @@
-Status: a record of the independent review of the lost data and wrong answers of 0.5.0. Every row has its disposition except W12, which keeps two unproven cases.
+Status: a record of the independent review of the lost data and wrong answers of 0.5.0. Every row has its disposition.
 
 # The gate before the speed work of 0.6.0
 
 Each L and W row of the known issues, and each of eight new faults, had to end in one of three ways: fixed, with a strict test; the same on ext4, with a control run;
-or impossible for any FUSE server or outside the fault model, with a proof and everything closable closed. Five models, A to E, reviewed work that they had not written.
+or impossible for any FUSE server or outside the fault model, with a proof and everything closable closed. Six models, A to F, reviewed work that they had not written.
 
 ## The main job
 
@@ -27,6 +27,9 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 | L14 needs no mark for `O_SYNC`, and none after a double kill | Jobs published partial files, also after `copy_file_range` | [Closed](decisions/marks-before-errors.md) on the writer's machine |
 | No server can tell L9's append from a write at the old end | It need not: one refusal corrects both | [Closed](decisions/identified-callers.md) |
 | A lookup beside a rename (W12) is an unavoidable race | A polling shell loop lost up to 23 of 30 mounts | [Closed](decisions/broadcasts.md) by a restart |
+| A traced lookup of the new name needs a substitute name, and a second inode under a lock (W12) | The kernel repeats the walk without its locks after `ESTALE`. The substitute also lost mounts, once on 6.12 and in 2 of 150 rounds with delays | [Closed](decisions/broadcasts.md#lookups-that-cannot-be-restarted) |
+| A traced rename must return after 2 s (W12) | The second of two can be refused before its commit. 18 of 62 such renames left an old path | [Closed](decisions/broadcasts.md#renames-that-cannot-be-stopped) |
+| Rotations of names, and exchanges on an `ro` mount, need a substitute name (W21) | A rename can wait for the previous one, and the read-only superblock was the server's choice | [Closed](decisions/broadcasts.md#exchanges-and-overlapping-renames) |
 | A node that has rejoined cannot keep a setgid bit (W17) | The `chmod` reaches the node, which can refuse it | [Closed](decisions/broadcasts.md) |
 
 ## Limits of this review
@@ -89,7 +92,8 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 | W9 | Fixed | Mutant on 6.12: all five cases of `TestLargeReadsAcrossTheEndOfAFile` fail | C |
 | W10 | Fixed; after a crash the same on ext4 | Mutant of 8315da8. Controls repeated: the first `fsync` fails after an unseen loss, and succeeds after a crash | C |
 | W11 | Fixed | Mutant of be895f2. On real mounts, after a rename or link during the `close`, `sendfile` had the old size in 30 of 30 rounds before that commit, and in none after it | C |
-| W12 | OPEN | 28dbfbd2: mutant; the polling loops lose 0 of 120 mounts and 0 of 90 watches. The proof for traced and io_uring lookups holds in 6.12.124. Open: after a move to a path over `PATH_MAX`, `getcwd` keeps the old path and a mount is detached; beside remote exchanges, 11 of 1,202 `getcwd` results had `.leasefs-moved-ID`. Neither has a proof or a row | E |
+| W12 | Fixed for callers that the node can restart, and for the new name; the rest impossible | 28dbfbd2: mutant; the polling loops lose 0 of 120 mounts and 0 of 90 watches. The proofs for a traced or io_uring lookup of the old name, and for the remaining substitute names, hold in 6.12.124. Two other proofs did not, and F wrote their fixes: the new name (6511ae27; mutants by its reviewer) and the rename that returned after 2 s (mutant by F; its reviewer only read it) | E, F, and two authors for F's fixes |
+| W21 | Fixed; W12 has the exchanges that the kernel refuses or a fenced node has missed | Long paths: a mutant fails all seven cases, and paths of 17 and 2,500 components keep `getcwd` and mounts. Exchanges: two mutants fail. Beside exchanges of two to four names, of files and of mount points, 0 of about 560,000 paths had a substitute name, against 28,440 of about 540,000 before. The earlier reproducer had it in 0 of 1,729 | F |
 | W13 | Fixed | Mutant | B |
 | W14 | Same on ext4 | Control repeated | B |
 | W15 | Hidden part fixed; the rest the same on ext4 | Two independent controls | B |
@@ -112,12 +116,14 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 | Log appended in turn | Fixed | Mutant of 8315da8 | C |
 | Changed tests of disk outages | As strict | By reading: the monitor exempts only a one-block write of reserved block 2, after the P4 check. An admitted NBD client would read the export's size in place of EOF | D |
 | dde8cfa, 4142904 | As strict | By reading: the checker subtracts the byte only after a failed write of the same archive file, and its test rejects three other cases. The assertion still requires a failed write, and adds only `ECONNABORTED` | E |
+| 523856fb | Stricter | Its three fault tests passed 10 times each, and each random fault test once | F |
+| 1d83a333 | As strict as the tolerance of E55 that it replaces, except that a write that runs at a fence explains one report, as documented | By reading. Its first version excused one report for each fence and file | F |
+| 1d93aafc, 05926db7 | As strict | In the first commit, the failed `close` of a log excused itself | F |
+| 88277711, d7900976, c25fcad8 | Exceptions of the simulation, each for a documented case and only with its precondition | By reading. The last one added its sentence to `docs/posix.md` | F |
 | IN_DELETE_SELF after a wait | Fixed | Mutant of ffd76ca | C |
 
 ## After the review
 
-- W12's two open cases are row W21. 99965c10 closes the long path with one descriptor for each component. For the exchange, the node could call `renameat2` on its own mount and answer that RENAME without a commit.
-  That is not built. `TestRemoteRenameBesideTracedLookups` also failed in one loaded run on Linux 6.12, which was not traced.
 - One of 9,600 simulated seeds reclaimed an open file on a healthy node. Two pins of one inode had overlapped, and the late result of the first released the hold of a later open, although its key was deleted. 4eb2e046 ignores such a result.
 - One of 12,000 further seeds made no progress for 2 minutes (E53; seed 11777 at 57f357df).
 - In one run of `TestExtendedCallsUnderRandomFaults`, a node that was killed with all replicas did not exit for 90 s, and then did with the store's return (E52). Its watchdog was holding writes for their marks,

@@ -21,7 +21,8 @@ No restored test showed lost data or a wrong answer. Two cases are open:
   and `rename` and `link` no longer wait for that. A crash or snapshot in between should then mark a complete file under its final name.
   With `FlushDuplicate` for `Flush`, TestNewNameFollowsTheRemovalOfTheWriterEntry finds the entry in 4 of its 6 cases. It was not tried on a mount.
 - **The io_uring probe still uses the mount itself if it cannot clone it** (`openProbeRoot`), so an immediate `umount` can give `EBUSY`.
-  That now needs a failure of `open_tree` for root, or a mount that is covered or made unbindable before the node serves it. E42 does not list it. This comes from reading the code.
+  That now needs a failure of `open_tree` for root, or a mount that is covered or made unbindable before the node serves it. E42 lists it.
+  With the clone forced to fail, TestUnmountSucceedsDuringTheRingProbe failed in 19 of 20 runs, and otherwise in none.
 
 ### What was checked
 

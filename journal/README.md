@@ -8,6 +8,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Access times](decisions/access-times.md)
 - [The position after an append](decisions/append-position.md)
 - [Owners, ACLs and directory renames are broadcast](decisions/broadcasts.md)
+- [Calls on the node's own mount in a child process](decisions/calls-in-a-child.md)
 - [Contention for the last free blocks](decisions/contended-blocks.md)
 - [The cost of recognizing a last close](decisions/cost-of-the-last-close.md) (open)
 - [A directory after another node has moved or removed it](decisions/directory-after-a-remote-move.md)

@@ -127,8 +127,8 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 - One of 9,600 simulated seeds reclaimed an open file on a healthy node. Two pins of one inode had overlapped, and the late result of the first released the hold of a later open, although its key was deleted. 4eb2e046 ignores such a result.
 - One of 12,000 further seeds made no progress for 2 minutes (E53; seed 11777 at 57f357df).
 - In one run of `TestExtendedCallsUnderRandomFaults`, a node that was killed with all replicas did not exit for 90 s, and then did with the store's return (E52). Its watchdog was holding writes for their marks,
-  so a thread of the node was presumably behind one. The first change of the test only restarted the store earlier. A review found that this dropped the assertion, which is now an expected rare failure.
-  A second run blocked two nodes, and showed that the store alone does not free them: the mark also needs a live node, while the dead ones are still members.
+  so a thread of the node was presumably behind one. The first change of the test only restarted the store earlier. A review found that this dropped the assertion, which then became an expected rare failure.
+  A second run blocked two nodes, and showed that the store alone does not free them: the mark also needs a live node, while the dead ones are still members. [Child processes](decisions/calls-in-a-child.md) fixed it, and the assertion is strict again.
 - `TestRandomFaults` got `EACCES` for the root of a new mount during a lost quorum. The watchdog had dropped the root's ACL, so the kernel discarded the first GETATTRs and used mode 0.
   A script with a blocked reply and a 3.5 s pause showed that before the fix, and not after it. There is no Go test.
 - `TestMixedCallsUnderRandomFaults` once got `EIO` for a store and its `msync`, 3 s after the fence of another node that used the file and had no failed write (E55). The log and the code

@@ -15,6 +15,7 @@
 //  6. Every other mutex of this package. Each is a leaf: no other lock is taken under it, and no request is awaited.
 //
 // Each subpackage states its own order. A system call on this process's own mount starts again at 1, so it runs on an isolated thread.
+// If it takes the kernel's lock of a file or directory, it goes through package childcall, so that a killed node can exit.
 //
 // # Kernel caches
 //

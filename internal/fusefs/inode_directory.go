@@ -34,7 +34,7 @@ func (s *Server) openInInodeDirectory(ctx context.Context, inode uint64) (filePa
 	ctx, cancel := context.WithTimeout(ctx, inodeDirectoryTimeout)
 	defer cancel()
 	return s.openOnIsolatedThread(ctx, inode, func() (int, error) {
-		return unix.Open(path.Join(s.getRootPath(), inodeDirectoryName, strconv.FormatUint(inode, 10)), unix.O_PATH|unix.O_NOFOLLOW, 0)
+		return openBelow(s.getRootPath(), path.Join(inodeDirectoryName, strconv.FormatUint(inode, 10)), unix.O_PATH|unix.O_NOFOLLOW)
 	})
 }
 

@@ -3,9 +3,13 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/hook"
 )
 
 // lockProbeXattr is in a namespace for which the kernel checks no permission, and which the volume does not store.
@@ -43,6 +47,16 @@ func (s *Server) tryTakeInodeLock(ctx context.Context, thread uint32, inode uint
 	if filePath == "" {
 		return false
 	}
-	err := runOnPath(ctx, filePath, func(path string) error { return unix.Setxattr(path, lockProbeXattr, nil, 0) })
+	hook.Pause(hook.BeforeInodeLockProbe)
+	err := runOnPath(ctx, filePath, setLockProbeXattr)
 	return errors.Is(err, unix.EOPNOTSUPP) // Other errors, such as EROFS, can precede the lock.
+}
+
+// setLockProbeXattr requires an isolated thread, whose exit closes its descriptor.
+func setLockProbeXattr(path string) error {
+	descriptor, err := unix.Open(path, unix.O_PATH, 0) // The child may lack the permission for this process's paths in /proc.
+	if err != nil {
+		return err
+	}
+	return childcall.SetEmptyXattr("/proc/thread-self/fd/"+strconv.Itoa(descriptor), lockProbeXattr)
 }

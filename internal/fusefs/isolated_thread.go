@@ -2,15 +2,12 @@ package fusefs
 
 import (
 	"context"
-	"os"
-	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/eventloop"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 )
 
 // runOnIsolatedThread runs a task that may send requests to this process's own mount, and waits for it
@@ -18,7 +15,8 @@ import (
 //
 // A thread that waits for a reply cannot be killed. If it shared the FUSE descriptor, a killed node
 // would never close that, and its mount would hang. So the thread gets a descriptor table of its own,
-// and task must use no descriptor of the process: it may not call the store or the disk.
+// and task must use no descriptor of the process: it may not call the store or the disk. A call that takes the kernel's
+// lock of a file or directory must also go through childcall.
 func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), err error) {
 	t := isolatedTask{task, make(chan error, 1), make(chan struct{})}
 	eventloop.ReserveProcessors()
@@ -26,7 +24,7 @@ func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), e
 	case idleIsolatedThreads <- t:
 	default:
 		idleThreads := idleIsolatedThreads
-		runOnDisposableThread(func() { runIsolatedTasks(t, idleThreads) })
+		childcall.RunOnDisposableThread(func() { runIsolatedTasks(t, idleThreads) })
 	}
 	select {
 	case err = <-t.done:
@@ -48,13 +46,13 @@ type isolatedTask struct {
 var idleIsolatedThreads = make(chan isolatedTask)
 
 func runIsolatedTasks(t isolatedTask, nextTasks <-chan isolatedTask) {
-	for err := detachDescriptors(); ; err = nil {
+	for err := childcall.DetachDescriptors(); ; err = nil {
 		if err == nil {
 			err = t.run()
 		}
 		eventloop.ReleaseProcessors()
 		t.done <- err
-		if <-t.exiting; detachDescriptors() != nil {
+		if <-t.exiting; childcall.DetachDescriptors() != nil {
 			return
 		}
 		select {
@@ -65,32 +63,12 @@ func runIsolatedTasks(t isolatedTask, nextTasks <-chan isolatedTask) {
 	}
 }
 
-// runOnDisposableThread starts task on a thread that ends after it. The main thread cannot end.
-func runOnDisposableThread(task func()) {
-	started := make(chan struct{})
-	go func() {
-		if runtime.LockOSThread(); unix.Gettid() == os.Getpid() {
-			runOnDisposableThread(task)
-			runtime.UnlockOSThread()
-			close(started)
-			return
-		}
-		close(started)
-		task()
-	}()
-	<-started
-}
-
-// detachDescriptors leaves the calling thread only kept, the standard streams and the runtime's poller.
-func detachDescriptors(kept ...int) error {
-	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
-		return os.NewSyscallError("unshare", err)
+// openBelow requires an isolated thread. root is opened directly, because a child may lack the permission for this process's paths in /proc.
+func openBelow(root, relativePath string, flags int) (descriptor int, _ error) {
+	directory, err := unix.Open(root, unix.O_PATH, 0)
+	if err != nil {
+		return -1, err
 	}
-	descriptors, err := procinfo.Host.ListOwnFileDescriptors()
-	for _, descriptor := range descriptors {
-		if descriptor > unix.Stderr && !slices.Contains(kept, descriptor) {
-			_ = unix.Close(descriptor)
-		}
-	}
-	return err
+	defer unix.Close(directory)
+	return childcall.Openat(directory, relativePath, flags, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -24,7 +25,7 @@ func (p mountPath) openDirectory(noteProgress func()) (int, error) {
 	directory, err := unix.Open(p.root, flags, 0)
 	for index := 0; err == nil && index < len(p.names); index++ {
 		parent := directory
-		directory, err = unix.Openat(parent, p.names[index], flags|unix.O_NOFOLLOW, 0)
+		directory, err = childcall.Openat(parent, p.names[index], flags|unix.O_NOFOLLOW, 0)
 		_ = unix.Close(parent)
 		noteProgress()
 	}
@@ -38,7 +39,7 @@ func (p mountPath) lookUpChild(name string, noteProgress func()) error {
 		return err
 	}
 	defer unix.Close(parent)
-	return unix.Statx(parent, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+	return childcall.Statx(parent, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 }
 
 // maxCycleCount is the number of cycles after which listPathComponents takes the stored parents as corrupt. Fewer can result from

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 )
 
 // The retry of a removal has a private node id for its victim, so the kernel does not clear the link count of the inode that
@@ -46,11 +48,19 @@ func (o *operations) clearLinkCount(node, inode uint64) {
 		} else if !errors.Is(err, unix.ESTALE) {
 			return err
 		}
-		thread, dentryPath := uint32(unix.Gettid()), path.Join(o.server.getRootPath(), inodeDirectoryName, "removed-"+strconv.FormatUint(node, 10))
+		root, err := unix.Open(o.server.getRootPath(), unix.O_PATH, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(root)
+		thread, dentryPath := uint32(unix.Gettid()), path.Join(inodeDirectoryName, "removed-"+strconv.FormatUint(node, 10))
+		lookUpDentry := func() error {
+			return childcall.Statx(root, dentryPath, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		}
 		o.removedVictims.Set(thread, victim)
-		_, err := statPath(dentryPath, unix.AT_STATX_DONT_SYNC)
+		err = lookUpDentry()
 		o.removedVictims.Remove(thread, victim)
-		readKernelCopy(dentryPath) // This lookup fails, which frees the dentry.
+		_ = lookUpDentry() // This lookup fails, which frees the dentry.
 		return err
 	})
 	exit()

@@ -66,7 +66,7 @@ func (s *Server) probeRing(root string) {
 		defer s.ringProbe.thread.Store(0)
 		var advancingFlags []uint32
 		for _, flags := range []uint32{0, unix.O_DIRECT, unix.O_NONBLOCK, probedFlags} {
-			if isAdvanced, err := checkRingOffset(root+"/"+probeName, int(flags)); err != nil {
+			if isAdvanced, err := checkRingOffset(root, int(flags)); err != nil {
 				return err
 			} else if isAdvanced {
 				advancingFlags = append(advancingFlags, flags)
@@ -81,13 +81,13 @@ func (s *Server) probeRing(root string) {
 }
 
 // checkRingOffset reads two bytes from a file of one, at the descriptor's position.
-func checkRingOffset(path string, flags int) (isAdvanced bool, err error) {
+func checkRingOffset(root string, flags int) (isAdvanced bool, err error) {
 	ring, err := uring.Open()
 	if err != nil {
 		return false, err
 	}
 	defer ring.Close()
-	descriptor, err := unix.Open(path, unix.O_RDONLY|flags, 0)
+	descriptor, err := openBelow(root, probeName, unix.O_RDONLY|flags)
 	if err != nil {
 		return false, err
 	}

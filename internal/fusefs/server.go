@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/kernelcache"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
@@ -160,13 +161,13 @@ func (s *Server) Serve() error {
 	go s.lostLocks.predecessors.Prune(ctx)
 	go s.interruptOwnLookups(ctx)
 	go s.abandonKilledFlushes(ctx)
-	runOnDisposableThread(func() {
-		if err := s.RunWalker(detachDescriptors); err != nil {
+	childcall.RunOnDisposableThread(func() {
+		if err := s.RunWalker(childcall.DetachDescriptors); err != nil {
 			slog.Warn("the kernel will not cache directories", "error", err)
 		}
 	})
 	defer s.StopWalker()
-	runOnDisposableThread(s.device.RunRelay)
+	childcall.RunOnDisposableThread(s.device.RunRelay)
 	if s.ringProbe.advancingFlags.Load() != nil { // Import has set it.
 		close(s.ready)
 		return s.device.Serve(s)

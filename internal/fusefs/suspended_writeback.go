@@ -1,7 +1,9 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
@@ -80,12 +83,12 @@ func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uin
 func waitForCopies(ctx context.Context, descriptor int, regions []uint64) error {
 	for index := 0; index < len(regions) && ctx.Err() == nil; {
 		// The null buffer ends the read before it sends a request.
-		switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index]), 0, 0); errno {
-		case unix.EFAULT:
+		switch _, err := childcall.Syscall(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index])); {
+		case errors.Is(err, unix.EFAULT):
 			index++
-		case unix.EIO, unix.ENOSPC: // The kernel reports the error of an earlier writeback once.
+		case errors.Is(err, unix.EIO), errors.Is(err, unix.ENOSPC): // The kernel reports the error of an earlier writeback once.
 		default:
-			return errno
+			return cmp.Or[error](err, unix.EINVAL) // A read that succeeds has not waited.
 		}
 	}
 	return ctx.Err()

@@ -36,6 +36,7 @@ const (
 	AfterSuccessorJoin    Name = "after-successor-join"
 	BeforeBroadcastUpdate Name = "before-broadcast-update"
 	BeforeStripeLabels    Name = "before-stripe-labels"
+	BeforeInodeLockProbe  Name = "before-inode-lock-probe"
 )
 
 // Faults. DiskDelay and ClockOffset hold a duration such as "50ms" or "-1h".

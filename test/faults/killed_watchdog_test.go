@@ -60,7 +60,10 @@ func TestKnownBugNodeKilledWithItsWatchdogIsFencedButHangs(t *testing.T) {
 	}
 	for child := range strings.FieldsSeq(readThreadFiles(node.PID, "children")) {
 		pid, err := strconv.Atoi(child)
-		require.NoError(t, errors.Join(err, unix.Kill(pid, unix.SIGKILL)))
+		require.NoError(t, err)
+		if err := unix.Kill(pid, unix.SIGKILL); !errors.Is(err, unix.ESRCH) { // A child that makes one system call can have exited.
+			require.NoError(t, err)
+		}
 	}
 	require.NoError(t, node.Signal(unix.SIGKILL))
 	defer node.Kill()

@@ -53,11 +53,13 @@ func findWatchdog(t *testing.T, node *harness.Process) (pid int) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // A thread can exit.
-		if pid, err := strconv.Atoi(strings.TrimSpace(string(content))); err == nil {
+		child := strings.TrimSpace(string(content))
+		commandLine, _ := os.ReadFile("/proc/" + child + "/cmdline") // Other children make one system call, and exit.
+		if pid, err := strconv.Atoi(child); err == nil && strings.HasPrefix(string(commandLine), "fuse-watchdog") {
 			return pid
 		}
 	}
-	require.FailNow(t, "the node has no child")
+	require.FailNow(t, "the node has no watchdog")
 	return 0
 }
 

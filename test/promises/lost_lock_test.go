@@ -3,8 +3,6 @@ package promises
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -219,15 +217,7 @@ func TestHolderOfALockThatOnlyAMappingKeepsIsKilled(t *testing.T) {
 // killWithWatchdog leaves nobody to kill the holders of the node's locks.
 func killWithWatchdog(t *testing.T, node *harness.Process) {
 	node.Pause()
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", node.PID))
-	require.NoError(t, err)
-	var children []string
-	for _, path := range paths {
-		content, _ := os.ReadFile(path) // A thread can exit.
-		children = append(children, strings.Fields(string(content))...)
-	}
-	require.Len(t, children, 1)
-	watchdog := observeProcess(t, children[0])
+	watchdog := observeProcess(t, strconv.Itoa(findWatchdog(t, node)))
 	require.NoError(t, unix.PidfdSendSignal(watchdog.pidfd, unix.SIGKILL, nil, 0))
 	harness.WaitUntil(t, "the exit of the watchdog", watchdog.hasExited)
 	node.Kill()

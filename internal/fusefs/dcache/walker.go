@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
 
@@ -109,14 +110,16 @@ func (w *walker) run() {
 	defer w.thread.Store(0)
 	// The thread handles no signal while it waits for a reply, so it must not be chosen for one of the process.
 	rawio.BlockSignals()
-	w.runOutsideScheduler()
+	caller := childcall.NewCaller()
+	defer caller.Close()
+	w.runOutsideScheduler(caller)
 }
 
 //go:nosplit
 //go:norace
-func (w *walker) runOutsideScheduler() {
+func (w *walker) runOutsideScheduler(caller *childcall.Caller) {
 	rawio.EnterBlockingCall()
-	w.walkUntilClosed()
+	w.walkUntilClosed(caller)
 	rawio.ExitBlockingCall()
 }
 
@@ -124,14 +127,15 @@ func (w *walker) runOutsideScheduler() {
 //go:norace
 //go:nocheckptr
 //go:noinline
-func (w *walker) walkUntilClosed() {
+func (w *walker) walkUntilClosed(caller *childcall.Caller) {
 	for {
 		length, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(w.input), uintptr(unsafe.Pointer(&w.current)), maxMessageBytes, 0, 0, 0)
 		if errno != 0 || length == 0 {
 			return
 		}
-		descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT2, uintptr(w.workingDirectoryFD), uintptr(unsafe.Pointer(&w.current.path)),
-			uintptr(unsafe.Pointer(&w.openOptions)), unix.SizeofOpenHow, 0, 0)
+		descriptor, errno := caller.Run(unix.SYS_OPENAT2, &childcall.Arguments{
+			uintptr(w.workingDirectoryFD), uintptr(unsafe.Pointer(&w.current.path)), uintptr(unsafe.Pointer(&w.openOptions)), unix.SizeofOpenHow,
+		})
 		_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&w.clock)), 0, 0, 0, 0)
 		if w.finishedAt, w.finishedSequence = w.clock.Sec*int64(time.Second)+w.clock.Nsec, w.current.sequence; errno == 0 {
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)

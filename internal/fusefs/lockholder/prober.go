@@ -3,13 +3,13 @@ package lockholder
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
@@ -33,9 +33,11 @@ type probe struct {
 func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKnown bool, _ error) {
 	var result probe
 	finished := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+	childcall.RunOnDisposableThread(func() {
+		if err := childcall.DetachDescriptors(); err != nil {
+			finished <- err
+			return
+		}
 		thread := uint32(unix.Gettid())
 		p.probes.Store(thread, &result)
 		p.runningCount.Add(1)
@@ -46,12 +48,12 @@ func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKn
 			finished <- err
 			return
 		}
-		// The close waits for the file's writeback, and so possibly for the node's next incarnation.
-		defer unix.Close(duplicate)
+		// The close waits for the file's writeback, and so possibly for the node's next incarnation. It can also take the file's lock.
+		defer func() { _, _ = childcall.Syscall(unix.SYS_CLOSE, uintptr(duplicate)) }()
 		for errors.Is(unix.FcntlFlock(uintptr(duplicate), unix.F_OFD_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}), unix.EINTR) {
 		}
 		finished <- nil
-	}()
+	})
 	err := <-finished
 	return result.handle.Load(), result.isAnswered.Load(), err
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 )
 
 // OpenAbortFile returns the file whose write aborts the connection. It must be called while the mount exists. Afterwards the kernel
@@ -61,8 +62,16 @@ func (c *Clone) Serve(handle func(Request)) {
 		} else if err != nil {
 			return
 		}
-		handle(buffer[:length])
+		r := Request(buffer[:length])
+		r.resolveCaller()
+		handle(r)
 	}
+}
+
+// resolveCaller attributes a request from a child of childcall to the thread for which that runs.
+func (r Request) resolveCaller() {
+	header := r.GetHeader()
+	header.Pid = childcall.ResolveThread(header.Pid)
 }
 
 // InvalidatePages writes back and drops pages.

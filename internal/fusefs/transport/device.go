@@ -230,6 +230,7 @@ func (d *Device) readRequest(uint32) {
 		return
 	}
 	r := Request(d.buffer[:length])
+	r.resolveCaller()
 	if d.detector.noteRequest(r, readStart); d.shouldDefer != nil && d.shouldDefer(r) {
 		d.addDeferred(r)
 	} else {

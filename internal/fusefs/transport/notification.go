@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
 
@@ -60,6 +61,6 @@ func (d *Device) ExpireName(parentNode uint64, name string) (isFound bool) {
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_ENTRY},
 		fuse.NotifyInvalEntryOut{Parent: parentNode, NameLen: uint32(len(name)), Flags: expireOnly},
 	}
-	d.descriptor.Use(func(number uintptr) { isFound = rawio.WriteWithoutProcessor(number, message) == 0 })
+	d.descriptor.Use(func(number uintptr) { isFound = childcall.Write(number, message) == 0 })
 	return isFound
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -34,8 +35,11 @@ func TestCallerOfAStoppedRenameSurvivesItsNode(t *testing.T) {
 			require.NoError(t, err)
 			_, err = c.setHook(renamer, hook.AfterCallerAttach, stopProcess)
 			require.NoError(t, err)
-			watchdog, err := strconv.Atoi(strings.TrimSpace(readThreadFiles(renamer.getProcess().PID, "children")))
-			require.NoError(t, err)
+			var watchdog int
+			harness.WaitUntil(t, "the watchdog as the only child", func() bool { // Other children make one system call, and exit.
+				watchdog, err = strconv.Atoi(strings.TrimSpace(readThreadFiles(renamer.getProcess().PID, "children")))
+				return err == nil
+			})
 
 			var output bytes.Buffer
 			caller := exec.CommandContext(t.Context(), "perl", "-e", `print rename(shift, shift) ? 0 : $! + 0`, renamer.getPath("old"), renamer.getPath("new"))

@@ -131,5 +131,5 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
   A second run blocked two nodes, and showed that the store alone does not free them: the mark also needs a live node, while the dead ones are still members. [Child processes](decisions/calls-in-a-child.md) fixed it, and the assertion is strict again.
 - `TestRandomFaults` got `EACCES` for the root of a new mount during a lost quorum. The watchdog had dropped the root's ACL, so the kernel discarded the first GETATTRs and used mode 0.
   A script with a blocked reply and a 3.5 s pause showed that before the fix, and not after it. There is no Go test.
-- `TestMixedCallsUnderRandomFaults` once got `EIO` for a store and its `msync`, 3 s after the fence of another node that used the file and had no failed write (E55). The log and the code
-  point to the report of an unseen loss, which cannot know whether the fenced node had dirty pages or buffered appends. The test allows one such result as an expected failure; nobody else has reviewed that.
+- `TestMixedCallsUnderRandomFaults` once got `EIO` for a store and its `msync`, 3 s after the fence of another node that used the file and had no failed write (E55). It is an expected failure
+  since d30890b4. [unreported-losses.md](decisions/unreported-losses.md#a-report-without-a-loss) has the defect that reproduces it, its fix, the part that stays listed, and the narrower filter.

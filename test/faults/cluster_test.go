@@ -80,8 +80,6 @@ type cluster struct {
 
 	mutex   sync.Mutex
 	daemons []*daemon
-	// blockedExits has an error for each killAll after which a node has not exited without the store.
-	blockedExits []error
 	// falseLossReports has an error for each sync that has failed on a healthy node, although no write had failed.
 	falseLossReports []error
 }
@@ -242,22 +240,13 @@ func killDaemons(daemons []*daemon) (err error) {
 	return err
 }
 
-// killAll sends SIGKILL to every replica and node, and waits for the replicas. A node's exit can need the store and another node (E52).
-func (c *cluster) killAll() (waitForNodes func() error, err error) {
-	var nodes []*daemon
+// killAll kills every replica and node.
+func (c *cluster) killAll() error {
+	daemons := slices.Clone(c.replicas)
 	for _, n := range c.nodes {
-		nodes = append(nodes, n.daemon)
+		daemons = append(daemons, n.daemon)
 	}
-	for _, d := range slices.Concat(c.replicas, nodes) {
-		err = errors.Join(err, d.getProcess().Signal(syscall.SIGKILL))
-	}
-	waitForExits := func(daemons []*daemon) (err error) {
-		for _, d := range daemons {
-			err = errors.Join(err, d.kill())
-		}
-		return err
-	}
-	return func() error { return waitForExits(nodes) }, errors.Join(err, waitForExits(c.replicas))
+	return killDaemons(daemons)
 }
 
 // recoverAll starts the missing processes and waits until all serve.

@@ -16,7 +16,6 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 var (
@@ -91,7 +90,7 @@ func runRounds(c *cluster, s *schedule, seed uint64) {
 		s.injectFaults(r.injector, time.Now().Add(min(*roundFlag, *durationFlag)))
 		unsetHook()
 		if index%2 == 0 {
-			r.restartEverything(nil)
+			r.restartEverything(func() error { return nil })
 			s.counts[killEverything]++
 		}
 		r.requireCleanEnd(c.nodes[index%len(c.nodes)])
@@ -112,18 +111,10 @@ func runRounds(c *cluster, s *schedule, seed uint64) {
 
 const killEverything history.Action = "kill_everything"
 
-// restartEverything kills all replicas and nodes under load, and starts them again. whileDown, unless it is nil, runs when all have exited.
+// restartEverything kills all replicas and nodes under load, calls whileDown, and starts them again.
 func (r *round) restartEverything(whileDown func() error) {
 	require.NoError(r.t, r.injector.recordFault(killEverything, history.AllNodes, func() error {
-		waitForNodes, err := r.killAll()
-		exitErr := waitForNodes()
-		if whileDown != nil {
-			return errors.Join(err, exitErr, whileDown(), r.recoverAll())
-		} else if exitErr != nil {
-			r.blockedExits = append(r.blockedExits, exitErr)
-			knownbug.ExpectRareViolations(r.t, "E52", "exit of node", 1, r.blockedExits)
-		}
-		return errors.Join(err, r.recoverAll()) // It waits for the exit of a blocked node, and for its restart.
+		return errors.Join(r.killAll(), whileDown(), r.recoverAll())
 	}))
 }
 

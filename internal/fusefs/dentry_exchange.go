@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/eventloop"
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -112,7 +113,7 @@ func (o *operations) openExchangedParent(swap *dentryExchange, side *exchangedDe
 
 // runExchange needs a thread that exits afterwards, because it can leave the mount namespace.
 func (o *operations) runExchange(swap *dentryExchange, root string) error {
-	if err := detachDescriptors(); err != nil { // See runOnIsolatedThread.
+	if err := childcall.DetachDescriptors(); err != nil { // See runOnIsolatedThread.
 		return err
 	}
 	thread, move := uint32(unix.Gettid()), new(dentryMove)
@@ -136,8 +137,8 @@ func (o *operations) runExchange(swap *dentryExchange, root string) error {
 	swap.renamingThread.Store(thread)
 	defer swap.renamingThread.Store(0)
 	first, second := &swap.sides[0], &swap.sides[1]
-	exchangeNames := func() error {
-		return unix.Renameat2(parents[0], first.entry.Name, parents[1], second.entry.Name, unix.RENAME_EXCHANGE)
+	exchangeNames := func() error { // A repetition after a success has no effect, because tryAnswerExchange fails its lookups.
+		return childcall.Renameat2(parents[0], first.entry.Name, parents[1], second.entry.Name, unix.RENAME_EXCHANGE)
 	}
 	err := exchangeNames()
 	if errors.Is(err, unix.EBUSY) && hideMounts(o.server.device.Number) == nil {

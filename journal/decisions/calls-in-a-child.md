@@ -32,6 +32,8 @@ The effect on whole workloads was not measured.
 |---|---|---|
 | `setxattr` of the lock probe, `pread` of the writeback probe, `close` of a lock holder's duplicate | File | Yes |
 | The lookups of the walker, of moved and removed directories, of the inode directory and of the ring probe | Directory | Yes |
+| The `renameat2` that follows a remote exchange | Directory | Yes |
+| The unmounts of `hideMounts` | Directory, only for a mount point inside the volume whose mount is of the same volume | No |
 | The expiry of a name | Directory | Yes. The child first closes all descriptors but `/dev/fuse` |
 | `stat`, `open` of a descriptor's path or of a handle, invalidation of attributes | None. The watchdog refuses their requests at once | No |
 | Invalidation of pages, increase of the size, `sync_file_range`, accesses to a caller's memory | Pages. Writes are direct, so a held one locks no page. A held truncation suspends writeback, but `GetSufficientMark` releases it if the file can have dirty pages | No |

@@ -42,6 +42,17 @@ func Statx(directory int, path string, flags, mask int, status *unix.Statx_t) er
 	return err
 }
 
+// Renameat2 is unix.Renameat2.
+func Renameat2(oldDirectory int, oldPath string, newDirectory int, newPath string, flags uint) error {
+	oldBytes, oldErr := unix.BytePtrFromString(oldPath)
+	newBytes, newErr := unix.BytePtrFromString(newPath)
+	err := errors.Join(oldErr, newErr)
+	if err == nil {
+		_, err = Syscall(unix.SYS_RENAMEAT2, uintptr(oldDirectory), uintptr(unsafe.Pointer(oldBytes)), uintptr(newDirectory), uintptr(unsafe.Pointer(newBytes)), uintptr(flags))
+	}
+	return err
+}
+
 // SetEmptyXattr is setxattr(2) with an empty value. In path, /proc/thread-self/fd has the descriptors of the calling thread.
 func SetEmptyXattr(path, name string) error {
 	pathBytes, pathErr := unix.BytePtrFromString(path)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/fusefs/isolation"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -113,7 +114,7 @@ func (o *operations) openExchangedParent(swap *dentryExchange, side *exchangedDe
 
 // runExchange needs a thread that exits afterwards, because it can leave the mount namespace.
 func (o *operations) runExchange(swap *dentryExchange, root string) error {
-	if err := childcall.DetachDescriptors(); err != nil { // See runOnIsolatedThread.
+	if err := isolation.DetachDescriptors(); err != nil { // See runOnIsolatedThread.
 		return err
 	}
 	thread, move := uint32(unix.Gettid()), new(dentryMove)

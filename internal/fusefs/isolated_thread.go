@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/fusefs/isolation"
 )
 
 // runOnIsolatedThread runs a task that may send requests to this process's own mount, and waits for it
@@ -24,7 +25,7 @@ func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), e
 	case idleIsolatedThreads <- t:
 	default:
 		idleThreads := idleIsolatedThreads
-		childcall.RunOnDisposableThread(func() { runIsolatedTasks(t, idleThreads) })
+		isolation.RunOnDisposableThread(func() { runIsolatedTasks(t, idleThreads) })
 	}
 	select {
 	case err = <-t.done:
@@ -46,13 +47,13 @@ type isolatedTask struct {
 var idleIsolatedThreads = make(chan isolatedTask)
 
 func runIsolatedTasks(t isolatedTask, nextTasks <-chan isolatedTask) {
-	for err := childcall.DetachDescriptors(); ; err = nil {
+	for err := isolation.DetachDescriptors(); ; err = nil {
 		if err == nil {
 			err = t.run()
 		}
 		eventloop.ReleaseProcessors()
 		t.done <- err
-		if <-t.exiting; childcall.DetachDescriptors() != nil {
+		if <-t.exiting; isolation.DetachDescriptors() != nil {
 			return
 		}
 		select {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/fusefs/isolation"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -62,7 +62,7 @@ func (p *probeThread) addUser() chan<- probeTask {
 	if p.userCount++; p.tasks == nil {
 		tasks := make(chan probeTask)
 		p.tasks = tasks
-		childcall.RunOnDisposableThread(func() { p.serveTasks(tasks) })
+		isolation.RunOnDisposableThread(func() { p.serveTasks(tasks) })
 	}
 	return p.tasks
 }
@@ -84,7 +84,7 @@ func (p *probeThread) tryStop() bool {
 
 // serveTasks isolates its thread as runOnIsolatedThread does.
 func (p *probeThread) serveTasks(tasks <-chan probeTask) {
-	isolationErr := childcall.DetachDescriptors()
+	isolationErr := isolation.DetachDescriptors()
 	ticker := time.NewTicker(probeThreadTimeout)
 	defer ticker.Stop()
 	// used has the descriptors with a task since the last tick.

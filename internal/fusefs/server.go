@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
-	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/isolation"
 	"github.com/leasefs/leasefs/internal/fusefs/kernelcache"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
@@ -161,13 +161,13 @@ func (s *Server) Serve() error {
 	go s.lostLocks.predecessors.Prune(ctx)
 	go s.interruptOwnLookups(ctx)
 	go s.abandonKilledFlushes(ctx)
-	childcall.RunOnDisposableThread(func() {
-		if err := s.RunWalker(childcall.DetachDescriptors); err != nil {
+	isolation.RunOnDisposableThread(func() {
+		if err := s.RunWalker(isolation.DetachDescriptors); err != nil {
 			slog.Warn("the kernel will not cache directories", "error", err)
 		}
 	})
 	defer s.StopWalker()
-	childcall.RunOnDisposableThread(s.device.RunRelay)
+	isolation.RunOnDisposableThread(s.device.RunRelay)
 	if s.ringProbe.advancingFlags.Load() != nil { // Import has set it.
 		close(s.ready)
 		return s.device.Serve(s)

@@ -23,7 +23,8 @@ The directed tests reproduce it with a thread in `vfs_setxattr`, and with one in
 | A `vfork` child for each call that takes such a lock | Chosen |
 
 The child shares the memory and the isolated thread's descriptors, makes one call and exits. The thread's wait for it is killable. The transport replaces the
-child's id in each request with that of the thread, so no handler knows about children. An empty call took 43 to 55 µs on a loaded machine with 4 cores.
+child's id in each request with that of the thread, and `procinfo` reports the child's call for the thread, so no handler knows about children. Without the second part,
+`mayResolveParent` saw `clone`, and an exchange between two parents got `ESTALE` forever. An empty call took 43 to 55 µs on a loaded machine with 4 cores.
 The effect on whole workloads was not measured.
 
 ## The calls

@@ -76,6 +76,16 @@ func ResolveThread(thread uint32) uint32 {
 	return thread
 }
 
+// FindCall returns the call that a child is making for thread. The result is stable only while that call is blocked.
+func FindCall(thread uint32) (number uintptr, _ Arguments, isFound bool) {
+	for _, c := range listCallers() {
+		if c.thread == thread && atomic.LoadUint32(&c.childID) != 0 {
+			return c.calls[c.preparationCount].number, c.calls[c.preparationCount].arguments, true
+		}
+	}
+	return 0, Arguments{}, false
+}
+
 // NewCaller locks the goroutine to its thread until Close.
 func NewCaller() *Caller {
 	runtime.LockOSThread()
@@ -101,7 +111,7 @@ func (c *Caller) addPreparation(number uintptr, arguments Arguments) {
 }
 
 // Run is syscall.RawSyscall6, and must follow rawio.EnterBlockingCall. A child that outlives this process keeps the descriptors
-// of the thread open, so that must have called DetachDescriptors.
+// of the thread open, so that must have called isolation.DetachDescriptors.
 //
 //go:nosplit
 //go:norace

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Syscall makes a call with up to five arguments. Like the functions that use it, it needs a thread that has called DetachDescriptors.
+// Syscall makes a call with up to five arguments. Like the functions that use it, it needs a thread that has called isolation.DetachDescriptors.
 //
 //go:uintptrescapes
 func Syscall(number uintptr, arguments ...uintptr) (result int, _ error) {

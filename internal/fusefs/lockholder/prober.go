@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/fusefs/isolation"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
@@ -33,8 +34,8 @@ type probe struct {
 func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKnown bool, _ error) {
 	var result probe
 	finished := make(chan error)
-	childcall.RunOnDisposableThread(func() {
-		if err := childcall.DetachDescriptors(); err != nil {
+	isolation.RunOnDisposableThread(func() {
+		if err := isolation.DetachDescriptors(); err != nil {
 			finished <- err
 			return
 		}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -72,7 +73,16 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 func (r *Reader) sampleCall(ctx context.Context, thread uint32, awaitsReply bool) (Call, ThreadState) {
 	var line [256]byte
 	length, _ := r.readCallFile(ctx, thread, line[:], awaitsReply)
-	return r.parseCall(ctx, thread, line[:length])
+	call, state := r.parseCall(ctx, thread, line[:length])
+	if state == BlockedInCall && call.Number == unix.SYS_CLONE { // The requests of a child count as those of its thread, and so does its call.
+		if number, arguments, isFound := childcall.FindCall(thread); isFound {
+			call = Call{Thread: thread, Number: uint64(number)}
+			for index, argument := range arguments {
+				call.Arguments[index] = uint64(argument)
+			}
+		}
+	}
+	return call, state
 }
 
 func (r *Reader) parseCall(ctx context.Context, thread uint32, line []byte) (Call, ThreadState) {

@@ -1,4 +1,5 @@
-package childcall
+// Package isolation prepares threads for calls on the own mount of this process, which must not keep its descriptors open.
+package isolation
 
 import (
 	"os"

@@ -15,6 +15,7 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 | Fault matrix, jobs as a user | 848b7ae | 123,432 operations, the same |
 | Fault matrix, jobs as a user | 28dbfbd2 | 252,975 operations, the same |
 | Fault matrix, jobs as a user | 0a474351 | 186,006 operations, the same |
+| Fault matrix, jobs as a user | cd74da4f, before its last rebase | 124,345 operations, the same |
 | The README's commands in a fresh clone | 0a474351 | The second mount read `hello`, and Ctrl-C removed all mounts |
 | `test/applications`, without the race detector | 0a474351 | 21 of 21 passed |
 | `bench publish` on 48 mounts | c2794ec | Three runs without an error or a wrong answer. No reviewer ran these |
@@ -36,6 +37,8 @@ The fault matrix has 18 faults and one run without any. Each pass ran each once,
 
 - Most rows were confirmed at the commit that closed them. Later changes, among them the reload and the deferred fence, are covered only by the tests and the runs above.
 - Kernel functions were read in Linux 6.12.124 only. Tests ran on 7.3, and some in a guest with 6.12. None ran on 6.6.
+- `getcwd` follows only the renames that have returned. While two on one path are both running, it can combine the new name of one with the old name of the other, which is the result of one order of the two calls.
+  A third call can reveal that the commits had the other order, just as it can see a single rename before `getcwd` does, which no server can prevent. So this has no row. It was judged by reading.
 - The gate expected remainders only in L2, L21, L31, L32, W1, W2, W8, W12 and faults 4 and 8. Any other is in bold below, as is a proof that rests on the brief's limits.
 
 ## Ledger

@@ -20,6 +20,8 @@ type State struct {
 	Connection  transport.ConnectionState
 	MountPoint  string
 	Directories nodeid.State
+	// FileLookupCounts is keyed by node id.
+	FileLookupCounts map[uint64]uint64
 	// Files and Listings are keyed by FUSE file handle.
 	Files    map[uint64]FileState
 	Listings map[uint64]vfs.ListingState
@@ -118,7 +120,7 @@ func (s *Server) Export() *State {
 		Connection: s.device.Export(), MountPoint: s.mountPoint, Directories: s.directories.Export(),
 		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{},
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
-		LastMarker: s.closes.lastMarker.Load(),
+		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(),
 	}
 	for index, file := range o.files.listByIndex() {
 		shared, _ := file.state.Read()
@@ -151,6 +153,9 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 	s.ApplyReadOnlyOption(options)
 	s.device.ImportRequests(state.Connection.Requests)
 	s.directories.Import(state.Directories)
+	for node, lookupCount := range state.FileLookupCounts {
+		s.knownFiles.AddLookups(node, lookupCount)
+	}
 	if err := s.importHandles(state); err != nil {
 		return err
 	}

@@ -197,6 +197,6 @@ func (s *Server) discardReply(opcode uint32, content []byte) {
 	case transport.OpOpenDirectory:
 		o.listings.remove(transport.CastPrefix[fuse.OpenOut](content).Fh).Close()
 	case transport.OpLookup, transport.OpMakeDirectory:
-		s.directories.DropLookup(transport.CastPrefix[fuse.EntryOut](content).NodeId)
+		s.directories.DropLookups(transport.CastPrefix[fuse.EntryOut](content).NodeId, 1)
 	}
 }

@@ -129,8 +129,6 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if out.IsDir() {
 		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
 		o.server.directories.NotePermissions(out.NodeId, getPermissions(&attributes))
-	} else {
-		o.server.knownFiles.add(o.server.device, out.NodeId)
 	}
 	out.SetEntryTimeout(o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}))
 	return fuse.OK

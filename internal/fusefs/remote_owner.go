@@ -97,7 +97,7 @@ func (s *Server) ListFiles(ctx context.Context) (inodes []uint64) {
 	if exit(); err != nil {
 		return nil
 	}
-	others := slices.DeleteFunc(slices.Clone(s.knownFiles.list()), func(node uint64) bool { return nodes[node] })
+	others := slices.DeleteFunc(s.knownFiles.ListNodes(), func(node uint64) bool { return nodes[node] })
 	for _, node := range append(slices.Sorted(maps.Keys(nodes)), others...) {
 		if !s.directories.HasNode(node) {
 			inodes = append(inodes, s.directories.GetInode(node))

@@ -82,7 +82,7 @@ func (o *operations) tryRestartLateLookup(ctx context.Context, header *fuse.InHe
 		}
 		return false
 	}
-	o.server.directories.DropLookup(out.NodeId)
+	o.server.directories.DropLookups(out.NodeId, 1)
 	return true
 }
 

@@ -52,7 +52,7 @@ type Server struct {
 	operations     *operations
 	sizeBarriers   dcache.BarrierSet
 	xattrBarriers  dcache.BarrierSet
-	knownFiles     knownFiles
+	knownFiles     kernelcache.Files
 	lookups        lastLookups
 	abandoned      abandonedRequests
 	directories    nodeid.Directories
@@ -200,7 +200,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	case transport.OpNotifyReply:
 		return false
 	case transport.OpForget, transport.OpBatchForget:
-		s.directories.ApplyForget(r)
+		s.applyForget(r)
 		return false
 	case transport.OpInterrupt:
 		unique := transport.CastPrefix[fuse.InterruptIn](r).Unique
@@ -263,6 +263,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	}
 	if s.noteRetry(header, status); !status.Ok() {
 		e.content = nil
+	} else {
+		s.countFileLookup(header.Opcode, e.content)
 	}
 	reply = reply[:transport.ReplyHeaderBytes+len(e.content)]
 	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: header.Unique}

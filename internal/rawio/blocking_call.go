@@ -1,9 +1,7 @@
 package rawio
 
 import (
-	"runtime"
-	"syscall"
-	"unsafe"
+	_ "unsafe" // For go:linkname.
 
 	"golang.org/x/sys/unix"
 )
@@ -19,21 +17,6 @@ func EnterBlockingCall()
 //
 //go:linkname ExitBlockingCall runtime.exitsyscall
 func ExitBlockingCall()
-
-// WriteWithoutProcessor is write(2) for a call that may block. Another thread takes over the Go processor at once, which
-// for a single call costs less than eventloop.ReserveProcessors.
-//
-//go:nosplit
-//go:norace
-//go:nocheckptr
-//go:noinline
-func WriteWithoutProcessor(descriptor uintptr, data []byte) syscall.Errno {
-	EnterBlockingCall()
-	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, 0, 0)
-	ExitBlockingCall()
-	runtime.KeepAlive(data)
-	return errno
-}
 
 // BlockSignals keeps the kernel from choosing the calling thread, which must be locked, for a signal of the process.
 func BlockSignals() {

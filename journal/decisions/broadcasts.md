@@ -24,7 +24,7 @@ Only the last was built for this decision. [Notifying the openers](../uncovered-
 
 The change's commit has a key that the sender deletes after the last acknowledgement. The coordinator adopts the key of a revoked sender.
 A recipient whose kernel lacks the inode acknowledges without a read. A node that has lost its lease updates every inode in its kernel when it has joined again.
-The first version found those in `/proc`, and missed a descriptor in the queue of a socket. So the node lists the node ids that it has handed out, and drops those that the kernel has forgotten whenever the list has grown by half.
+The first version found those in `/proc`, and missed a descriptor in the queue of a socket. So the node counts the lookups of each node id, as the kernel does, and passes the counts on at a reload.
 It drops their ACLs before it serves again, and then updates the owners in the background, first those of the files in `/proc`.
 The node also repeats each of the kernel's owner checks on the current record, so a former owner never succeeds.
 

@@ -52,14 +52,20 @@ func TestNewOwnerCanChangeAFileThroughAPathDescriptor(t *testing.T) {
 }
 
 // The kernel keeps the old owner and group, as it does until the update after a rejoin.
-func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) { checkOwnersAfterAFence(t, false) }
+func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
+	checkOwnersAfterAFence(t, false, false)
+}
 
 func TestOwnerOfADescriptorInASocketIsUpdatedAfterAFence(t *testing.T) {
-	checkOwnersAfterAFence(t, true)
+	checkOwnersAfterAFence(t, true, false)
+}
+
+func TestOwnerOfADescriptorInASocketIsUpdatedAfterAReloadAndAFence(t *testing.T) {
+	checkOwnersAfterAFence(t, true, true)
 }
 
 // checkOwnersAfterAFence uses descriptors that no process has while their node joins again.
-func checkOwnersAfterAFence(t *testing.T, updatesOwners bool) {
+func checkOwnersAfterAFence(t *testing.T, updatesOwners, reloadsNode bool) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
 	testfs.SkipWithoutPrograms(t, "setfacl")
@@ -107,7 +113,11 @@ func checkOwnersAfterAFence(t *testing.T, updatesOwners bool) {
 	_, err := readACLSize(heldPath)
 	require.ErrorIs(t, err, unix.ENODATA)
 
-	cluster.GetNode(1).Pause()
+	node := cluster.GetNode(1)
+	if reloadsNode {
+		node = node.Reload(cluster.GetMount(1))
+	}
+	node.Pause()
 	err = unix.Chown(cluster.GetMount(0, "held"), owner.uid, owner.gid)
 	for name, c := range cases {
 		err = errors.Join(err, unix.Chown(cluster.GetMount(0, name), c.newUID, c.newGID))
@@ -121,7 +131,7 @@ func checkOwnersAfterAFence(t *testing.T, updatesOwners bool) {
 	}()
 	time.Sleep(200 * time.Millisecond)
 	hasUsedCachedACL := len(aclResult) > 0
-	cluster.GetNode(1).Resume()
+	node.Resume()
 	t.Log("the read of the ACL across the fence:", <-aclResult)
 	require.NoError(t, err)
 	require.False(t, hasUsedCachedACL, "the watchdog must drop the ACL of a paused node")

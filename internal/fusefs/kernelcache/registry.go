@@ -1,6 +1,6 @@
-// Package kernelcache has what the nodes of one machine share about its page cache.
+// Package kernelcache tracks the contents of the kernel's caches: the inodes of one mount, and the writable pages of all mounts of the machine.
 //
-// Lock order: Registry.mutex is a leaf.
+// Lock order: Files.mutex and Registry.mutex are leaves.
 package kernelcache
 
 import (

@@ -9,11 +9,9 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -382,31 +380,10 @@ func (d *Directories) AppendReversedPath(names []string, id uint64) (_ []string,
 	return names, true
 }
 
-// ApplyForget handles a FORGET or BATCH_FORGET request.
-func (d *Directories) ApplyForget(r transport.Request) {
+// DropLookups applies a FORGET, or undoes the lookup of a reply that the kernel does not get. It ignores ids that are not directories.
+func (d *Directories) DropLookups(id, lookupCount uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if header := r.GetHeader(); header.Opcode == transport.OpForget {
-		d.dropLookups(header.NodeId, transport.CastPrefix[fuse.ForgetIn](r).Nlookup)
-		return
-	}
-	type forgetRecord struct{ id, lookupCount uint64 }
-	const batchHeaderBytes = unsafe.Sizeof(fuse.InHeader{}) + 8
-	for data := range slices.Chunk(r[batchHeaderBytes:], int(unsafe.Sizeof(forgetRecord{}))) {
-		record := transport.CastPrefix[forgetRecord](data)
-		d.dropLookups(record.id, record.lookupCount)
-	}
-}
-
-// DropLookup undoes the lookup of a reply that the kernel does not get.
-func (d *Directories) DropLookup(id uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.dropLookups(id, 1)
-}
-
-// dropLookups requires the mutex, and ignores ids that are not directories.
-func (d *Directories) dropLookups(id, lookupCount uint64) {
 	node := d.byID[id]
 	if node == nil {
 		return

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
-	"github.com/leasefs/leasefs/internal/rawio"
 )
 
 // InvalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
@@ -20,20 +19,6 @@ func (d *Device) InvalidatePageRange(inode uint64, offset, length int64) {
 // InvalidateInode drops an inode's attributes. It reports whether the kernel has the inode.
 func (d *Device) InvalidateInode(inode uint64) (isKnown bool) {
 	return d.Notify(encodeInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1}))
-}
-
-// HasInode reports whether the kernel has an inode. It has no effect, because it stores no byte.
-func (d *Device) HasInode(node uint64) (isKnown bool) {
-	type notification struct {
-		fuse.OutHeader
-		fuse.NotifyStoreOut
-	}
-	message := make([]byte, unsafe.Sizeof(notification{}))
-	*CastPrefix[notification](message) = notification{
-		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_STORE_CACHE}, fuse.NotifyStoreOut{Nodeid: node},
-	}
-	d.descriptor.Use(func(number uintptr) { isKnown = rawio.WriteWithoutProcessor(number, message) != unix.ENOENT })
-	return isKnown
 }
 
 func encodeInvalidation(invalidation fuse.NotifyInvalInodeOut) unix.Iovec {

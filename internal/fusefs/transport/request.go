@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"iter"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -28,6 +30,23 @@ func (r Request) GetHeader() *fuse.InHeader { return CastPrefix[fuse.InHeader](r
 func CastPrefix[Message any](data []byte) *Message {
 	var message Message
 	return (*Message)(unsafe.Pointer(unsafe.SliceData(data[:unsafe.Sizeof(message)])))
+}
+
+// ListForgottenNodes returns the node ids of a FORGET or BATCH_FORGET, each with the number of lookups that the kernel drops.
+func (r Request) ListForgottenNodes() iter.Seq2[uint64, uint64] {
+	type forgetRecord struct{ node, lookupCount uint64 }
+	const batchHeaderBytes = unsafe.Sizeof(fuse.InHeader{}) + 8
+	return func(yield func(node, lookupCount uint64) bool) {
+		if header := r.GetHeader(); header.Opcode == OpForget {
+			yield(header.NodeId, CastPrefix[fuse.ForgetIn](r).Nlookup)
+			return
+		}
+		for data := range slices.Chunk(r[batchHeaderBytes:], int(unsafe.Sizeof(forgetRecord{}))) {
+			if record := CastPrefix[forgetRecord](data); !yield(record.node, record.lookupCount) {
+				return
+			}
+		}
+	}
 }
 
 // GetPayloadLimit returns the most bytes of variable length in the reply.

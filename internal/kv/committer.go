@@ -64,8 +64,10 @@ type commitWaiter struct {
 	// wakeUp is signaled once: for lane unless isEnqueuing, or else for the outcome. Committer.mutex guards isEnqueuing.
 	wakeUp      chan struct{}
 	isEnqueuing bool
-	revision    int64
-	err         error
+	// enqueuedAt is a monotonic time.
+	enqueuedAt time.Duration
+	revision   int64
+	err        error
 }
 
 func (w *commitWaiter) setOutcome(revision int64, err error) {
@@ -100,6 +102,7 @@ func (c *Committer) Commit(operation *Operation) (int64, error) {
 		w = &commitWaiter{wakeUp: make(chan struct{}, 1)}
 	}
 	defer c.waiters.Put(w)
+	w.enqueuedAt = wait.GetMonotonicTime()
 	if hasLane := c.enqueue(submission{operation: operation, waiter: w}); !hasLane {
 		<-w.wakeUp
 	}

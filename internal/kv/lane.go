@@ -76,6 +76,9 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 		return
 	}
 	for index, s := range b.submissions {
+		if s.waiter != nil {
+			metrics.StoreCommitWait.Observe((start - s.waiter.enqueuedAt).Seconds())
+		}
 		switch {
 		case err != nil:
 			s.complete(0, err)

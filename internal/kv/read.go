@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/metrics"
@@ -74,6 +75,8 @@ type pendingRead struct {
 	snapshot Snapshot
 	err      error
 	done     chan struct{}
+	// enqueuedAt is a monotonic time.
+	enqueuedAt time.Duration
 }
 
 // readQueue holds the reads that are not yet sent. A sender removes reads before it sends them, so
@@ -171,8 +174,10 @@ func (c *Client) startReads(batch []*pendingRead, buffer []byte) {
 
 func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
 	var queries []Query
+	start := wait.GetMonotonicTime()
 	for _, read := range batch {
 		queries = append(queries, read.queries...)
+		metrics.StoreReadWait.Observe((start - read.enqueuedAt).Seconds())
 	}
 	snapshot, err := c.sendQueries(c.lifetime, queries, buffer)
 	for _, read := range batch {
@@ -188,7 +193,7 @@ func (q *readQueue) takeBufferOrEnqueue(queries []Query, maxSenders int) (buffer
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.senderCount >= maxSenders || !q.client.pacer.maySend(q) {
-		read = &pendingRead{queries: append([]Query(nil), queries...), done: make(chan struct{})}
+		read = &pendingRead{queries: append([]Query(nil), queries...), done: make(chan struct{}), enqueuedAt: wait.GetMonotonicTime()}
 		q.pending = append(q.pending, read)
 		return nil, read
 	}

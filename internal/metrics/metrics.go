@@ -12,6 +12,8 @@ var (
 
 	StoreReadDuration   = newHistogram("leasefs_store_read_duration_seconds", "Duration of batched store reads.", nil)
 	StoreCommitDuration = newHistogram("leasefs_store_commit_duration_seconds", "Duration of batched store transactions.", nil)
+	StoreReadWait       = newHistogram("leasefs_store_read_wait_seconds", "Time until a queued read is sent.", nil)
+	StoreCommitWait     = newHistogram("leasefs_store_commit_wait_seconds", "Time until an operation that a caller awaits is sent.", nil)
 	StoreQueries        = newCounter("leasefs_store_queries_total", "Queries in store reads.")
 	StoreOperations     = newCounter("leasefs_store_operations_total", "Operations in store transactions.")
 	StoreConflicts      = newCounter("leasefs_store_conflicts_total", "Operations whose conditions failed.")

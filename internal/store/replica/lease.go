@@ -55,7 +55,9 @@ func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
 	previous := replica.leaseExpiry.Load()
 	replica.updateLease()
 	if expiry, now := replica.leaseExpiry.Load(), readBootTime(); expiry > previous {
-		replica.Pacing.NoteRoundTrip(time.Duration(now-expiry+leaseDuration), time.Duration(now))
+		roundTrip := time.Duration(now - expiry + leaseDuration)
+		replica.Pacing.NoteRoundTrip(roundTrip, time.Duration(now))
+		roundTripSeconds.Observe(roundTrip.Seconds())
 	}
 }
 

@@ -103,7 +103,11 @@ func (replica *Replica) releaseDeferredAppends() {
 
 // noteCommit follows the commit of the leader's entry at index. The caller holds mutex.
 func (replica *Replica) noteCommit(index uint64) {
-	if duration := wait.GetMonotonicTime() - replica.proposalTimes[index%maxUncommittedEntries]; duration >= slowCommitTime {
+	duration := wait.GetMonotonicTime() - replica.proposalTimes[index%maxUncommittedEntries]
+	if replica.status.Load().Serving { // The empty entry that starts a term has no proposal time.
+		replicationSeconds.Observe(duration.Seconds())
+	}
+	if duration >= slowCommitTime {
 		replica.deferred.slowCommitCount++
 	} else if duration < slowCommitTime/2 {
 		replica.deferred.slowCommitCount = 0

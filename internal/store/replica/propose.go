@@ -59,6 +59,8 @@ type proposalState struct {
 	batches          map[uint64]*batch
 	outstandingBytes int
 	entryBuffer      []byte
+	// queuedSince is the monotonic time at which queued was last empty.
+	queuedSince time.Duration
 	// proposalTimes has the monotonic times of the latest batches, by their index.
 	proposalTimes [maxUncommittedEntries]time.Duration
 }
@@ -114,6 +116,9 @@ func (replica *Replica) queueProposals(proposals []*Proposal) error {
 		case replica.outstandingBytes > maxOutstandingBytes:
 			err = rpctypes.ErrGRPCRequestTooManyRequests
 		default:
+			if len(replica.queued) == 0 {
+				replica.queuedSince = wait.GetMonotonicTime()
+			}
 			replica.queued, err = append(replica.queued, proposals...), nil
 			for _, proposal := range proposals {
 				replica.outstandingBytes += len(proposal.Payload)
@@ -151,7 +156,9 @@ func (replica *Replica) flushProposals() bool {
 	for _, proposal := range proposed.proposals {
 		replica.entryBuffer = proposal.AppendTo(replica.entryBuffer)
 	}
-	replica.batches[proposed.id], replica.proposalTimes[(replica.lastEntry.Index+1)%maxUncommittedEntries] = proposed, wait.GetMonotonicTime()
+	now := wait.GetMonotonicTime()
+	replica.batches[proposed.id], replica.proposalTimes[(replica.lastEntry.Index+1)%maxUncommittedEntries] = proposed, now
+	entryWaitSeconds.Observe((now - replica.queuedSince).Seconds())
 	if replica.raw.Propose(replica.entryBuffer) != nil {
 		rejectProposals(replica.takeBatch(proposed), ErrNotLeader)
 	}

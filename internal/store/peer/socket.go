@@ -104,7 +104,16 @@ func (socket *acceptedSocket) Read(buffer []byte) (int, error) {
 		return socket.Conn.Read(buffer)
 	}
 	rawio.RenewTimeSlice()
+	delayAcknowledgements(file)
 	return file.Read(buffer)
+}
+
+// delayAcknowledgements makes TCP acknowledge every second message. Linux otherwise sends a packet for each message on a
+// connection that is never written, which is half of the packets between replicas. It resets the option after an idle period.
+func delayAcknowledgements(socket *os.File) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }) // It only saves packets.
+	}
 }
 
 func (socket *acceptedSocket) SetReadDeadline(deadline time.Time) error {

@@ -14,23 +14,16 @@ package lastclose
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
-)
-
-const (
-	maxInspectedIDCount = 32
-	// maxIDAge is too short for thread ids to wrap around, after which an old id would say nothing about new processes.
-	maxIDAge = 300 * time.Millisecond
 )
 
 // File follows the processes that have descriptors of one open file.
 type File struct {
 	device, inode uint64
-	// lastThreadID is that of the machine during the open.
-	lastThreadID uint32
-	openedAt     time.Time
+	// openerProcess and idsAtOpen are zero if they are unknown.
+	openerProcess uint32
+	idsAtOpen     procinfo.IDPosition
 
 	mutex sync.Mutex
 	// holders has a thread of each process that had a descriptor when it was last inspected.
@@ -39,54 +32,37 @@ type File struct {
 
 // Open runs while the thread opener waits for the open of inode on device.
 func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) {
-	f.openedAt = time.Now()
-	f.device, f.inode, f.lastThreadID, f.holders = device, inode, proc.ReadLastThreadID(), []uint32{opener}
+	f.device, f.inode, f.holders = device, inode, []uint32{opener}
+	f.openerProcess, f.idsAtOpen = proc.ReadProcessID(opener), proc.ReadIDPosition()
 }
 
 // IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH.
 func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if closer == 0 {
+	process := proc.ReadProcessID(closer)
+	if process == 0 {
 		return false
 	}
-	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return proc.IsSameProcess(closer, holder) })
-	if descriptors, err := proc.FindCallersWritableDescriptors(closer, f.inode); err != nil || f.isAmong(proc, closer, descriptors, true) {
+	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return holder == closer || proc.HasThread(process, holder) })
+	if descriptors, err := proc.FindCallersWritableDescriptors(process, closer, f.inode); err != nil || f.isAmong(proc, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)
 		return false
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, holder, true) })
-	lastThreadID := proc.ReadLastThreadID()
-	if f.lastThreadID != 0 && f.lastThreadID == lastThreadID {
-		return len(f.holders) == 0
-	}
-	for _, descendant := range f.listNewDescendants(proc, closer, lastThreadID) {
+	for _, descendant := range proc.ListNewDescendants(process, f.idsAtOpen) {
 		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, descendant, false) {
 			f.holders = append(f.holders, descendant)
 		}
 	}
 	if len(f.holders) > 0 {
 		return false
+	} else if process == f.openerProcess {
+		return true
 	}
 	// The thread that has opened the file may have ended before its process.
 	parent := proc.ReadParentID(closer)
 	return parent == 0 || !f.hasDescriptor(proc, parent, true)
-}
-
-// listNewDescendants returns at least the descendants of closer that have started since the open. A list of
-// all descendants costs a read for each thread of closer, so it inspects the new ids instead if they are few.
-func (f *File) listNewDescendants(proc *procinfo.Reader, closer, lastThreadID uint32) (descendants []uint32) {
-	if f.lastThreadID == 0 || time.Since(f.openedAt) > maxIDAge || lastThreadID < f.lastThreadID || lastThreadID-f.lastThreadID > maxInspectedIDCount {
-		return proc.ListDescendants(closer)
-	}
-	for id := f.lastThreadID + 1; id <= lastThreadID; id++ {
-		if proc.ReadProcessID(id) != id {
-			continue
-		} else if lineage := proc.ListLineage(id); len(lineage) > 1 && slices.Contains(lineage[1:], proc.ReadProcessID(closer)) {
-			descendants = append(descendants, id)
-		}
-	}
-	return descendants
 }
 
 func (f *File) hasDescriptor(proc *procinfo.Reader, thread uint32, countsCloseOnExec bool) bool {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,18 +76,34 @@ func TestChildKeepsTheFileAfterTheCloseOfItsOpener(t *testing.T) {
 	require.True(t, file.IsLastClose(procinfo.Host, uint32(sibling.Process.Pid)))
 }
 
+func TestParentKeepsTheFileAfterTheEndOfItsOpener(t *testing.T) {
+	var file lastclose.File
+	descriptor, _ := openFile(t, 0)
+	defer descriptor.Close()
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(int(descriptor.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_MNT_ID, &status))
+	device, _ := procinfo.Host.ReadMountDevice(getProcessID(), status.Mnt_id)
+	opener := startChild(t, nil)
+	file.Open(procinfo.Host, uint32(opener.Process.Pid), device, status.Ino)
+	require.NoError(t, opener.Process.Kill())
+	require.Error(t, opener.Wait())
+	require.False(t, file.IsLastClose(procinfo.Host, uint32(startChild(t, nil).Process.Pid)))
+}
+
 func BenchmarkLastClose(b *testing.B) {
 	for _, descriptorCount := range []int{0, 200} {
 		b.Run(fmt.Sprint(descriptorCount, " more descriptors"), func(b *testing.B) {
-			for range descriptorCount {
-				other, err := os.Open(os.DevNull)
-				require.NoError(b, err)
-				defer other.Close()
-			}
-			for b.Loop() {
+			other, err := os.Open(os.DevNull)
+			require.NoError(b, err)
+			defer other.Close()
+			child := exec.CommandContext(b.Context(), "sleep", "1000")
+			child.ExtraFiles = slices.Repeat([]*os.File{other}, descriptorCount)
+			require.NoError(b, child.Start())
+			b.Cleanup(func() { _ = child.Wait() }) // The end of the benchmark has killed it.
+			for closer := uint32(child.Process.Pid); b.Loop(); {
 				var file lastclose.File
-				file.Open(procinfo.Host, getProcessID(), 1, 1<<40)
-				require.True(b, file.IsLastClose(procinfo.Host, getProcessID()))
+				file.Open(procinfo.Host, closer, 1, 1<<40)
+				require.True(b, file.IsLastClose(procinfo.Host, closer))
 			}
 		})
 	}

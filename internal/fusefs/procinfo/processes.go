@@ -70,14 +70,6 @@ func (r *Reader) ListLineage(thread uint32) []uint32 {
 	})
 }
 
-// ReadProcessID returns the thread group id of thread, or 0 if that is unknown.
-func (r *Reader) ReadProcessID(thread uint32) uint32 {
-	if process, isKnown := r.readField(thread, "status", "Tgid", "%d"); isKnown {
-		return uint32(process)
-	}
-	return 0
-}
-
 func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {
 	process, isKnown := r.readField(thread, "status", "Tgid", "%d")
 	for isKnown && process != 0 && !slices.Contains(lineage, uint32(process)) { // An id can be reused during the walk.

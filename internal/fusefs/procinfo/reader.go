@@ -4,12 +4,14 @@
 // namespace. A result may select a faster path, or turn an undecidable request into an error. An unknown result must never
 // grant access. A function with a context waits while this process lacks descriptors, so its result is unknown only for those reasons.
 //
-// The only locks are those of the descriptor cache. No other lock is taken while one is held.
+// The only locks are those of its caches and of the shared scans. No other lock is taken while one is held.
 package procinfo
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,16 +21,21 @@ import (
 // Reader reads one proc file system. It is safe for concurrent use.
 type Reader struct {
 	root string
+	// isHost means that root is a proc file system and not a fake.
+	isHost bool
 	// isForeign means that root belongs to another PID namespace, in which an id names another thread.
 	isForeign bool
 	// readRanges returns the number of bytes that it has copied from ranges to buffer.
-	readRanges func(thread uint32, ranges []unix.RemoteIovec, buffer []byte) int
-	callFiles  [callFileSetCount]callFileSet
-	scans      sharedScans
+	readRanges     func(thread uint32, ranges []unix.RemoteIovec, buffer []byte) int
+	callFiles      [callFileSetCount]callFileSet
+	scans          sharedScans
+	tables         descriptorTables
+	ids            idSampler
+	processGuesses processGuesses
 }
 
 // Host reads /proc.
-var Host = &Reader{root: "/proc", isForeign: !isOwnProc(), readRanges: readProcessMemory}
+var Host = &Reader{root: "/proc", isHost: true, isForeign: !isOwnProc(), readRanges: readProcessMemory}
 
 func isOwnProc() bool {
 	pid, _ := os.Readlink("/proc/self")
@@ -64,8 +71,26 @@ func (r *Reader) getThreadPath(thread uint32, name string) string {
 }
 
 func (r *Reader) readThreadFile(thread uint32, name string) (content string, isKnown bool) {
-	bytes, err := os.ReadFile(r.getThreadPath(thread, name))
-	return string(bytes), err == nil
+	content, err := readFile(r.getThreadPath(thread, name))
+	return content, err == nil
+}
+
+// readFile is os.ReadFile without the calls for the file's size and for the poller, which cost as much as the others.
+func readFile(path string) (string, error) {
+	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(file)
+	for content := make([]byte, 0, 2048); ; content = slices.Grow(content, 512) {
+		length, err := unix.Read(file, content[len(content):cap(content)])
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil || length == 0 {
+			return string(content), err
+		}
+		content = content[:len(content)+length]
+	}
 }
 
 // readField scans the value after "name:", on any line of a thread's file, with the fmt verb.

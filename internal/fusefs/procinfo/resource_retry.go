@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -28,7 +27,7 @@ func (r *Reader) retryOnResourceError(ctx context.Context, operation func() erro
 		err := operation()
 		if !isResourceError(err) {
 			return err
-		} else if r.closeCallFiles() > 0 {
+		} else if r.closeCallFiles()+r.tables.closeIdleTables() > 0 {
 			continue
 		}
 		resourceWarning.Do(func() { slog.Warn("calls wait until this node can read /proc again", "error", err) })
@@ -40,10 +39,10 @@ func (r *Reader) retryOnResourceError(ctx context.Context, operation func() erro
 
 // readThreadFileWithRetry is readThreadFile with retryOnResourceError. It returns "" if the content is unknown.
 func (r *Reader) readThreadFileWithRetry(ctx context.Context, thread uint32, name string) string {
-	var content []byte
+	var content string
 	_ = r.retryOnResourceError(ctx, func() (err error) {
-		content, err = os.ReadFile(r.getThreadPath(thread, name))
+		content, err = readFile(r.getThreadPath(thread, name))
 		return err
 	})
-	return string(content)
+	return content
 }

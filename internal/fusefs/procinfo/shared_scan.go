@@ -8,11 +8,9 @@ import (
 
 // descriptorScan is one pass over the descriptors of a process, for all its threads that asked before the pass began.
 type descriptorScan struct {
-	// thread is the one whose descriptors are read.
-	thread uint32
-	found  descriptorsByInode
-	err    error
-	done   chan struct{}
+	found descriptorsByInode
+	err   error
+	done  chan struct{}
 }
 
 // scanQueue has the scan that runs for a process, and the one that follows it or nil.
@@ -24,23 +22,19 @@ type sharedScans struct {
 	queues map[uint32]scanQueue
 }
 
-// FindCallersWritableDescriptors is FindWritableDescriptors for a thread that waits for this node. Concurrent calls for
-// one process share a scan, because its cost grows with the descriptors that those very threads have open.
-func (r *Reader) FindCallersWritableDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
-	process := r.ReadProcessID(thread)
-	if process == 0 {
-		return r.FindWritableDescriptors(thread, inode)
-	}
+// FindCallersWritableDescriptors is FindWritableDescriptors for a thread of process that waits for this node. Concurrent calls
+// share a scan of the main thread, because its cost grows with the descriptors that those very threads have open.
+func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode uint64) ([]WritableDescriptor, error) {
 	scan, previous, isFirst := r.scans.joinScan(process, inode)
 	if isFirst {
 		if previous != nil {
 			<-previous.done
 		}
-		scan.thread = thread
-		scan.err = r.addWritableDescriptors(thread, scan.found)
+		scan.err = r.addWritableDescriptors(process, scan.found)
 		r.scans.finishScan(process)
 	}
-	if <-scan.done; scan.thread != thread && !shareDescriptorTable(scan.thread, thread) {
+	// No thread can join an existing table, so one that is shared now was shared during the scan.
+	if <-scan.done; thread != process && !shareDescriptorTable(process, thread) {
 		return r.FindWritableDescriptors(thread, inode)
 	}
 	return scan.found[inode], scan.err

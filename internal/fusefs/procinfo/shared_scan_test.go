@@ -23,11 +23,11 @@ func TestSharedScansBeginAfterEachOfTheirCalls(t *testing.T) {
 				if !assert.NoError(t, err) || !assert.NoError(t, unix.Fstat(descriptor, &stat)) {
 					return
 				}
-				whileOpen, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), stat.Ino)
+				whileOpen, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(os.Getpid()), stat.Ino)
 				assert.NoError(t, err)
 				assert.Len(t, whileOpen, 1)
 				assert.NoError(t, unix.Close(descriptor))
-				afterClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), stat.Ino)
+				afterClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(os.Getpid()), stat.Ino)
 				assert.NoError(t, err)
 				assert.Empty(t, afterClose)
 			}
@@ -52,7 +52,7 @@ func TestSharedScanIsNotUsedForAnotherDescriptorTable(t *testing.T) {
 				return
 			}
 			for range 200 {
-				found, err := Host.FindCallersWritableDescriptors(uint32(unix.Gettid()), stat.Ino)
+				found, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(unix.Gettid()), stat.Ino)
 				if !assert.NoError(t, err) || !assert.Len(t, found, 1) {
 					return
 				}

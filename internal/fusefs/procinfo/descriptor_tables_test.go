@@ -1,0 +1,112 @@
+package procinfo
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// shell is a process whose descriptors a test changes. It calls a file "$0".
+type shell struct {
+	t       *testing.T
+	command *exec.Cmd
+	input   io.Writer
+	output  *bufio.Reader
+	process uint32
+	inode   uint64
+}
+
+func startShell(t *testing.T) *shell {
+	path := t.TempDir() + "/output"
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(path, &status))
+	command := exec.CommandContext(t.Context(), "sh", "-c", `while read -r line; do eval "$line"; echo; done`, path)
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+	return &shell{t, command, input, bufio.NewReader(output), uint32(command.Process.Pid), status.Ino}
+}
+
+func (s *shell) runLine(line string) {
+	_, err := fmt.Fprintln(s.input, line)
+	require.NoError(s.t, err)
+	_, err = s.output.ReadString('\n')
+	require.NoError(s.t, err)
+}
+
+func (s *shell) countDescriptors(reader *Reader) int {
+	descriptors, err := reader.FindWritableDescriptors(s.process, s.inode)
+	require.NoError(s.t, err)
+	return len(descriptors)
+}
+
+// cacheShell returns a Reader that has cached each fdinfo file of a new shell.
+func cacheShell(t *testing.T) (*Reader, *shell) {
+	reader, s := &Reader{root: "/proc", isHost: true}, startShell(t)
+	t.Cleanup(func() { reader.tables.closeIdleTables() })
+	s.runLine("exec 5> /dev/null")
+	for range uncachedScanCount + 1 {
+		require.Zero(t, s.countDescriptors(reader))
+	}
+	require.GreaterOrEqual(t, reader.tables.infoFileCount.Load(), int64(4))
+	return reader, s
+}
+
+func TestCachedTableShowsEachChangeOfADescriptor(t *testing.T) {
+	reader, s := cacheShell(t)
+	for _, step := range []struct {
+		line          string
+		expectedCount int
+	}{
+		{`exec 5> "$0"`, 1}, {`exec 7>&5`, 2}, {`exec 5>&-`, 1}, {`exec 7< "$0"`, 0}, {`exec 5>> "$0"`, 1},
+	} {
+		s.runLine(step.line)
+		require.Equal(t, step.expectedCount, s.countDescriptors(reader), "after %s", step.line)
+	}
+}
+
+func TestCachedTableIsNotUsedForAReusedThreadID(t *testing.T) {
+	reader, earlier := cacheShell(t)
+	require.NoError(t, earlier.command.Process.Kill())
+	require.Error(t, earlier.command.Wait())
+	later := startShell(t)
+	later.runLine(`exec 5> "$0"`)
+	reader.tables.idle[later.process] = reader.tables.takeTable(earlier.process)
+	require.Equal(t, 1, later.countDescriptors(reader))
+	require.Zero(t, reader.tables.infoFileCount.Load())
+}
+
+func TestIdleTableIsClosed(t *testing.T) {
+	reader, _ := cacheShell(t)
+	require.Eventually(t, func() bool { return reader.tables.infoFileCount.Load() == 0 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestScanFindsDescriptorsBeyondTheLimitOfTheCache(t *testing.T) {
+	reader, s := cacheShell(t)
+	reader.tables.infoFileCount.Add(maxCachedInfoFiles)
+	fileCount := reader.tables.infoFileCount.Load()
+	s.runLine(`exec 7> "$0"`)
+	require.Equal(t, 1, s.countDescriptors(reader))
+	require.LessOrEqual(t, reader.tables.infoFileCount.Load(), fileCount)
+}
+
+func TestOwnTableIsNotCached(t *testing.T) {
+	reader := &Reader{root: "/proc", isHost: true}
+	defer reader.tables.closeIdleTables()
+	for range 2 * uncachedScanCount {
+		_, err := reader.FindWritableDescriptors(uint32(os.Getpid()), 0)
+		require.NoError(t, err)
+	}
+	require.Zero(t, reader.tables.infoFileCount.Load())
+}

@@ -1,0 +1,132 @@
+package procinfo
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSampleInterval is too short for thread ids to wrap around and pass their former value.
+	maxSampleInterval = 300 * time.Millisecond
+	// Costs are in calls of probeThread. ListDescendants has threadCost for each thread, and as much as two for the process.
+	threadCost, lineageCost = 64, 512
+	processGuessCount       = 64
+)
+
+// IDPosition is a state of the kernel's allocator of thread ids. The zero value is unknown.
+type IDPosition struct {
+	lastID uint32
+	// epoch is equal for two positions only if the ids have not wrapped around between them.
+	epoch uint64
+}
+
+// idSampler has the latest sample of all callers, so an epoch lasts as long as any of them samples often enough.
+type idSampler struct {
+	// mutex is a leaf. It is held during a sample, which orders them.
+	mutex sync.Mutex
+	// file is the descriptor of loadavg if isOpen.
+	file      int
+	isOpen    bool
+	position  IDPosition
+	startedAt time.Time
+}
+
+// ReadIDPosition returns the argument for ListNewDescendants.
+func (r *Reader) ReadIDPosition() IDPosition {
+	s := &r.ids
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isOpen {
+		file, err := unix.Open(r.root+"/loadavg", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if s.file, s.isOpen = file, err == nil; err != nil {
+			return IDPosition{}
+		}
+	}
+	var buffer [128]byte
+	startedAt := time.Now()
+	length, _ := unix.Pread(s.file, buffer[:], 0)
+	line := bytes.TrimSpace(buffer[:max(length, 0)])
+	id, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
+	if id == 0 {
+		return IDPosition{}
+	} else if uint32(id) < s.position.lastID || time.Since(s.startedAt) > maxSampleInterval {
+		s.position.epoch++
+	}
+	s.position.lastID, s.startedAt = uint32(id), startedAt
+	return s.position
+}
+
+// ListNewDescendants returns at least the descendants of process that have started since start. It
+// inspects either the new ids or the children of each thread, whichever costs less.
+func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
+	end := r.ReadIDPosition()
+	if !start.precedes(end) {
+		return r.ListDescendants(process)
+	}
+	getBudget := sync.OnceValue(func() int { return threadCost * (r.countThreads(process) + 2) })
+	cost := int(end.lastID - start.lastID)
+	if cost > threadCost && cost > getBudget() {
+		return r.ListDescendants(process)
+	}
+	var processes []uint32
+	for id := start.lastID + 1; id <= end.lastID; id++ {
+		if r.probeThread(id, id) == unix.ESRCH {
+			continue
+		} else if cost += lineageCost; cost > getBudget() {
+			return r.ListDescendants(process)
+		}
+		processes = append(processes, id)
+	}
+	return slices.DeleteFunc(processes, func(id uint32) bool { return slices.Index(r.ListLineage(id), process) < 1 })
+}
+
+// precedes reports whether each id that was assigned between p and end is above that of p, and not above that of end.
+func (p IDPosition) precedes(end IDPosition) bool { return p.epoch != 0 && p.epoch == end.epoch }
+
+// countThreads is an estimate, which is negative for an unknown process.
+func (r *Reader) countThreads(process uint32) int {
+	var status unix.Stat_t
+	_ = unix.Stat(r.getThreadPath(process, "task"), &status)
+	return int(status.Nlink) - 2
+}
+
+// probeThread returns 0 if thread belongs to process, and ESRCH if it does not. Any other result proves neither.
+// It sends no signal, and costs a small fraction of a read of the status file.
+func (r *Reader) probeThread(process, thread uint32) unix.Errno {
+	if !r.isHost || r.isForeign {
+		return unix.ENOSYS
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_TGKILL, uintptr(process), uintptr(thread), 0)
+	return errno
+}
+
+// processGuesses has, for each class of thread ids, the process that was found last.
+type processGuesses [processGuessCount]atomic.Uint32
+
+// ReadProcessID returns the thread group id of thread, or 0 if that is unknown.
+func (r *Reader) ReadProcessID(thread uint32) uint32 {
+	guess := &r.processGuesses[thread%processGuessCount]
+	for _, process := range [...]uint32{guess.Load(), thread} {
+		if process != 0 && r.probeThread(process, thread) == 0 {
+			return process
+		}
+	}
+	process, _ := r.readField(thread, "status", "Tgid", "%d")
+	guess.Store(uint32(process))
+	return uint32(process)
+}
+
+// HasThread reports whether the running thread belongs to process.
+func (r *Reader) HasThread(process, thread uint32) bool {
+	if errno := r.probeThread(process, thread); errno == 0 || errno == unix.ESRCH {
+		return errno == 0
+	}
+	return unix.Access(r.getThreadPath(process, fmt.Sprintf("task/%d", thread)), unix.F_OK) == nil
+}

@@ -1,0 +1,83 @@
+package procinfo
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestPositionsAreUnorderedIfIDsCanHaveWrappedAround(t *testing.T) {
+	type sample struct {
+		delay  time.Duration
+		lastID int
+	}
+	const shortDelay = maxSampleInterval / 2
+	for name, test := range map[string]struct {
+		samples   []sample
+		isOrdered bool
+	}{
+		"frequent samples": {[]sample{{shortDelay, 100}, {shortDelay, 101}, {shortDelay, 101}, {shortDelay, 102}}, true},
+		"long interval":    {[]sample{{2 * maxSampleInterval, 101}, {0, 102}}, false},
+		"lower id":         {[]sample{{0, 50}, {0, 102}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader := createFake(t, nil)
+			synctest.Test(t, func(t *testing.T) {
+				readPosition := func(lastID int) IDPosition {
+					require.NoError(t, os.WriteFile(reader.root+"/loadavg", fmt.Appendf(nil, "0.00 0.00 0.00 1/9 %d\n", lastID), 0o600))
+					return reader.ReadIDPosition()
+				}
+				start := readPosition(100)
+				for _, next := range test.samples {
+					time.Sleep(next.delay)
+					readPosition(next.lastID)
+				}
+				require.Equal(t, test.isOrdered, start.precedes(reader.ReadIDPosition()))
+			})
+		})
+	}
+}
+
+func TestProcessIDIgnoresAWrongGuess(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	reader, other := &Reader{root: "/proc", isHost: true}, startShell(t).process
+	for thread, process := range map[uint32]uint32{uint32(unix.Gettid()): uint32(os.Getpid()), other: other} {
+		for _, guess := range []uint32{0, other, uint32(os.Getpid())} {
+			reader.processGuesses[thread%processGuessCount].Store(guess)
+			require.Equal(t, process, reader.ReadProcessID(thread), "with guess %d", guess)
+			require.Equal(t, guess == process, reader.HasThread(guess, thread), "for process %d", guess)
+		}
+	}
+}
+
+func TestNewDescendantsAreFoundByEitherSearch(t *testing.T) {
+	for name, threadCount := range map[string]int{"children of each thread": 0, "new ids": 100} {
+		t.Run(name, func(t *testing.T) {
+			contentByPath := map[string]string{"loadavg": "0.00 0.00 0.00 1/9 20\n", "10/task/10/children": "11 21 "}
+			for process, parent := range map[int]int{1: 0, 10: 1, 11: 10, 21: 10, 22: 21, 23: 1} {
+				contentByPath[fmt.Sprint(process, "/status")] = fmt.Sprintf("Tgid:\t%d\nPPid:\t%d\n", process, parent)
+			}
+			contentByPath["21/task/21/children"] = "22 "
+			for thread := range threadCount {
+				contentByPath[fmt.Sprint("10/task/", 1000+thread, "/children")] = ""
+			}
+			reader := createFake(t, contentByPath)
+			expected := []uint32{21, 22}
+			if reader.countThreads(10) < 100 { // That includes a file system that counts no subdirectories.
+				expected = []uint32{11, 21, 22}
+			}
+			synctest.Test(t, func(t *testing.T) {
+				start := reader.ReadIDPosition()
+				require.NoError(t, os.WriteFile(reader.root+"/loadavg", []byte("0.00 0.00 0.00 1/9 24\n"), 0o600))
+				require.Equal(t, expected, reader.ListNewDescendants(10, start))
+			})
+		})
+	}
+}

@@ -79,6 +79,13 @@ func (t *Transaction) EditLocked(inodes ...*metacache.Inode) ([]*meta.Inode, err
 	return records, nil
 }
 
+// UpdateWriters repeats Files.StartEdit, after a plan has changed what the edited records say about their writers.
+func (t *Transaction) UpdateWriters() {
+	for index, edit := range t.edits {
+		t.edits[index].receipt = t.manager.files.StartEdit(edit.inode, edit.record)
+	}
+}
+
 // requireUnlocked returns an inode's record, and adds the condition that no other node has it locked.
 func (t *Transaction) requireUnlocked(n *metacache.Inode) (*meta.Inode, error) {
 	m, record, ticket := t.manager, n.GetRecord(), t.tickets[n]

@@ -31,6 +31,7 @@ type Reader struct {
 	scans          sharedScans
 	tables         descriptorTables
 	ids            idSampler
+	lineages       lineageCache
 	processGuesses processGuesses
 }
 

@@ -16,7 +16,7 @@ const (
 	// maxSampleInterval is too short for thread ids to wrap around and pass their former value.
 	maxSampleInterval = 300 * time.Millisecond
 	// Costs are in calls of probeThread. ListDescendants has threadCost for each thread, and as much as two for the process.
-	threadCost, lineageCost = 64, 512
+	threadCost, lineageCost = 64, 128
 	processGuessCount       = 64
 )
 
@@ -84,7 +84,7 @@ func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 		}
 		processes = append(processes, id)
 	}
-	return slices.DeleteFunc(processes, func(id uint32) bool { return slices.Index(r.ListLineage(id), process) < 1 })
+	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) })
 }
 
 // precedes reports whether each id that was assigned between p and end is above that of p, and not above that of end.

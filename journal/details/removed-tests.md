@@ -9,17 +9,17 @@ just before its removal, with its successors. The 33 tests that restore coverage
 |---|---|---|
 | As strict | 35 | A successor has the assertions, or stricter ones |
 | Subject removed | 21 | The code is gone, or the scenario is refused |
-| Restored | 28 | A check was lost, and a test now has it again, under today's rules |
+| Restored | 29 | A check was lost, and a test now has it again, under today's rules |
 | Other assertion | 11 | It was an expected failure. Its successor is strict, but asserts another property |
-| Weaker | 11 | The product or its tests guarantee less than before |
+| Weaker | 10 | The product or its tests guarantee less than before |
 
 ### Findings
 
-No restored test showed lost data or a wrong answer. Two cases are open:
+No restored test showed lost data or a wrong answer. It left two cases:
 
-- **A new name can precede the removal of the writer's entry.** If the node takes the last `close` for that of a duplicate, only the release removes the entry,
-  and `rename` and `link` no longer wait for that. A crash or snapshot in between should then mark a complete file under its final name.
-  With `FlushDuplicate` for `Flush`, TestNewNameFollowsTheRemovalOfTheWriterEntry finds the entry in 4 of its 6 cases. It was not tried on a mount.
+- **A new name could precede the removal of the writer's entry (fixed).** If the node takes the last `close` for that of a duplicate, only the release removes the entry,
+  and `rename` and `link` did not wait for that. A crash in between marked a complete file under its final name, also on a mount (TestCrashMarksNoRenamedOutputThatWasOpenTwice).
+  A new name now finishes each handle whose RELEASE the node has read. E55 has the time before that.
 - **The io_uring probe still uses the mount itself if it cannot clone it** (`openProbeRoot`), so an immediate `umount` can give `EBUSY`.
   That now needs a failure of `open_tree` for root, or a mount that is covered or made unbindable before the node serves it. E42 lists it.
   With the clone forced to fail, TestUnmountSucceedsDuringTheRingProbe failed in 19 of 20 runs, and otherwise in none.
@@ -81,7 +81,7 @@ No restored test showed lost data or a wrong answer. Two cases are open:
 | TestRestartRefusesOnlyProcessesThatHeldALock | 3760d84c | TestCrashKillsOnlyProcessesThatHeldALock: the same seven cases | As strict |
 | TestRestartRefusesTheHolderOfALockThatWasLostInAFence | 3760d84c | Same name, for a holder that the fence spares | Restored |
 | TestOpenWriterKeyOutlastsEachFlush | de348a10 | TestWriterEntryOutlastsEachFlushOfADuplicate | Restored |
-| TestNewNameFollowsTheDeletionOfTheOpenWriterKey | de348a10 | Restored as TestNewNameFollowsTheRemovalOfTheWriterEntry, but only for a recognized last close; see the findings | Weaker |
+| TestNewNameFollowsTheDeletionOfTheOpenWriterKey | de348a10 | Restored as TestNewNameFollowsTheRemovalOfTheWriterEntry and TestNewNameFollowsTheRemovalOfTheEntryOfAReleasedHandle | Restored |
 | TestUnwrittenOutputStaysRecordedAsOpenAfterItsLockIsIdle | de348a10 | Same name, for the entry in the record | Restored |
 | TestSharedChangeHasTheOpenWriterKeyUntilClose | de348a10 | TestSharedChangeIsRecordedAsOpenUntilClose. Its truncations are to size 0 or by an appender, which the new rule leaves unfinished | Restored |
 | TestCloseDeletesTheOpenWriterKeyFromAFullStore | de348a10 | Restored as TestReleaseOnAFullStoreRemovesItsEntryOnceThereIsSpace. The removal is now a put, so it waits for space | Weaker |

@@ -397,6 +397,14 @@ func (f *File) AdmitWrite(record *meta.Inode, incarnation uint64) (change func(*
 	}
 }
 
+// NoteCurrentRecord takes the record after all commits of incarnation, none of which may be running. An Apply whose commit has failed
+// then no longer makes a removal of the entry due.
+func (f *File) NoteCurrentRecord(record *meta.Inode, incarnation uint64) {
+	if GetEntry(record, incarnation) == meta.Finished {
+		f.mayHaveEntry.Store(false)
+	}
+}
+
 // IsDue reports whether Apply would change record, or the version of a running commit. With hasAppenderKey, that key stands for an entry of meta.Update.
 func (f *File) IsDue(record *meta.Inode, incarnation uint64, hasAppenderKey bool) bool {
 	f.mutex.Lock()

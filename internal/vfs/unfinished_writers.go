@@ -124,15 +124,38 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release filed
 		}
 		err := s.transactions.Run(s.Lifetime, func(t *txn.Transaction) error {
 			t.TicketRequest.IsSatisfied = func() bool { return n.GetMode() == metacache.Exclusive }
-			_, err := t.Edit(&n.Inode)
-			return err
+			return s.planCompleteness(t, n)
 		})
-		if metacache.IsGone(err) {
+		if errors.Is(err, errCompletenessStored) {
+			return nil
+		} else if metacache.IsGone(err) {
 			n.completeness.Discard()
 			return nil
 		}
 		return err
 	})
+}
+
+var errCompletenessStored = errors.New("the record already has the state of this node's writers")
+
+// planCompleteness returns errCompletenessStored if a file in shared append mode needs no commit any more. Each commit competes with
+// the compaction, and can store the entry of another handle, whose removal then takes one more.
+func (s *session) planCompleteness(t *txn.Transaction, n *inode) error {
+	if err := t.LockInodes(&n.Inode); err != nil {
+		return err
+	}
+	if record := n.GetRecord(); record != nil && record.SharedAppend {
+		if t.IsFresh() { // Another node can have made the file a shared log.
+			if _, err := s.fs.table.ReadPartialView(t.Context(), &n.Inode, 0, 0, false); err != nil {
+				return err
+			}
+		}
+		if n.completeness.NoteCurrentRecord(n.GetRecord(), s.ID); !n.isCompletenessDue(s) {
+			return errCompletenessStored
+		}
+	}
+	_, err := t.EditLocked(&n.Inode)
+	return err
 }
 
 // waitForCompleteness is storeCompleteness for a close, fsync or unlock. Like their publication, it outlasts a full store.

@@ -73,6 +73,30 @@ The key is not the appender key, because a second write of that would count as a
 A log that is reopened for each record gains least. Its appends are a small part of the time, so about one save in seven still notified 47 nodes. A random pause and a second read before such a round gave 2,914 against 2,449 records/s with `fsync`,
 and 167 against 135 with `close`, in one run each, and was not kept.
 
+## The start of a busy log
+
+On 48 mounts `bench append` had a p99.9 of up to 1.6 s, and `echo x >> log` was five times slower than on 0.5.0. My guess was a feedback loop: a node that notifies has no key, so the saves beside it
+find no delegates and notify too. That exists, but was the smaller part. A log of each round showed 690 notifications of subscribers, and 7,253 of former lease holders. All 48 nodes had looked the file up
+under a read lease, the store reports those holders once to each writer, and a delegated round notified every holder that it did not cover. Goroutine dumps showed a third cause: 39 opens in the inode's queue,
+each for a commit of its entry that another node's commit had made needless.
+
+| Change | Why it is safe |
+|---|---|
+| A save without delegates writes its key again, waits as long as its last round took, and repeats its test once (`postponement.go`) | Its append is unsaved until the call returns. A log with fewer than 7 appenders, or without a recent overlap, never waits |
+| A delegated round skips a former holder that has an append-only key | From the planning of such a key until the end of its deletion, that node defers no subscription. A round for all members skips nobody |
+| An edit for the state of the writers tests again whether it is due, and a failed commit no longer makes the removal of an entry due | Under the inode's mutex the remembered record has all commits of this node |
+
+48 mounts on four cores, at a load average of 60 to 185, one run each. The counts are for one record, and the times vary by a factor of two.
+
+| Build | `echo`: s; commits; watch events | `--sync close`: records/s; watch events | `--sync fsync`: p99.9 in ms; watch events |
+|---|---|---|---|
+| 0.5.0 | 4.7; 22.5; 53.8 | 951; 7.6 | 481; 0.48 |
+| Before | 6.3; 13.0; 18.5 | 204; 9.8 | 393; 0.54 |
+| The first change alone | 5.2; 10.5; 12.8 | 184; 9.7 | 2,572; 0.54 |
+| All three; the last two were not measured apart | 2.9; 4.5; 0.58 | 357; 0.40 | 518; 0.04 |
+
+Not built: counting a node as a delegate during its round, which needs a second round for the appends that it has let pass. A version in the append-only key fails as the proof, because each compaction changes it.
+
 ## Why concurrent appends stay in W16
 
 The functions are those of Linux 6.12.124. `TestPositionAfterSimultaneousAppends` shows the same on 7.3.

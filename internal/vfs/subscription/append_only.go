@@ -1,6 +1,10 @@
 package subscription
 
 import (
+	"errors"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
@@ -13,6 +17,54 @@ func (u *subscription) isOpenOnlyForAppends() bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return u.readableCount == 0
+}
+
+// tryPlanAppendOnlyKey requires the inode's mutex. It reports whether the next key is append-only.
+func (u *subscription) tryPlanAppendOnlyKey() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.readableCount == 0 {
+		u.plannedKeyCount++
+	}
+	return u.readableCount == 0
+}
+
+// mayHaveAppendOnlyKey requires mutex. A delegated round skips the node of such a key even if that has held a read lease, or each
+// appender's first save would notify all others. So no subscription may then be deferred under a lease.
+func (u *subscription) mayHaveAppendOnlyKey() bool { return u.deletedKeyCount != u.plannedKeyCount }
+
+// deleteKeyLater requires the subscription's mutex. The inode stays in the table while the store may have an append-only key.
+func (m *Manager) deleteKeyLater(n *File) {
+	u, key := &n.subscription, lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID)
+	if !u.mayHaveAppendOnlyKey() {
+		m.config.Transactions.DeferDeletion(key, u.revision)
+		return
+	}
+	var operation kv.Operation
+	u.revision.RequireUnchanged(&operation, key)
+	operation.Delete(key)
+	keyCount := u.notedKeyCount
+	m.config.Table.Retain(n.inode)
+	var complete func(int64, error)
+	complete = func(_ int64, err error) {
+		if errors.Is(err, kv.ErrStoreFull) {
+			time.AfterFunc(kv.StoreFullRetryDelay, func() { m.incarnation.Committer.Defer(&operation, complete) })
+		} else {
+			go m.noteKeyDeletion(n, keyCount)
+		}
+	}
+	m.incarnation.Committer.Defer(&operation, complete)
+}
+
+// noteKeyDeletion also follows a conflict, which means that a later key has replaced the one of keyCount.
+func (m *Manager) noteKeyDeletion(n *File, keyCount uint32) {
+	defer m.config.Table.Release(n.inode)
+	u := &n.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if keyCount == u.plannedKeyCount {
+		u.deletedKeyCount = keyCount
+	}
 }
 
 // hasKey requires mutex. An append-only key does not serve a readable handle.
@@ -28,10 +80,11 @@ func (n *File) mayHaveBeenSkipped() bool {
 	return u.isKeyAppendOnly && record != nil && record.SharedAppend
 }
 
-// AnnounceAppend reports whether the next append needs a meta.ClassUnsavedAppend key, because enough nodes append for a delegation.
+// AnnounceAppend reports whether the next append needs a meta.ClassUnsavedAppend key, because enough nodes may append for a delegation.
 func (m *Manager) AnnounceAppend(inode *metacache.Inode) bool {
 	n := m.files.GetSubscription(inode)
-	isBusy := len(n.notifier.getKnownSubscribers().Appenders) >= lock.MinDelegateCount
+	known := n.notifier.knownSubscribers.Load()
+	isBusy := known == nil || len(known.Appenders) >= lock.MinDelegateCount
 	if isBusy {
 		n.notifier.isDelegate.Store(true)
 	}

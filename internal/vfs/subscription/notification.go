@@ -52,6 +52,7 @@ type notifier struct {
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
 	knownSubscribers atomic.Pointer[lock.Subscribers]
 	lastInline       atomic.Pointer[inlineNotifications]
+	postponement     postponement
 }
 
 // inlineNotifications describes the notifications that sender has committed together with the change at revision.
@@ -114,7 +115,7 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 	for _, change := range changes {
 		if n := m.files.GetSubscription(change.Inode); change.EndsUnlocked && m.needsSubscription(n) {
 			var value []byte
-			if n.subscription.isOpenOnlyForAppends() {
+			if n.subscription.tryPlanAppendOnlyKey() {
 				value = []byte(meta.AppendOnlySubscription)
 			}
 			operation.Put(lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID), value)
@@ -250,7 +251,7 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 		if record := n.inode.GetRecord(); !txn.GetRecordRevision(record).Precedes(revision) {
 			round.Version = encodeKernelVersion(record)
 		}
-		subscribers, err := m.notifyInEpoch(ctx, n, round)
+		subscribers, err := m.notifyOrDelegate(ctx, n, round)
 		if err == nil && round.MayDelegate && !subscribers.IsDelegated && o.isDelegate.Load() && n.HasReader() { // The earlier rounds have skipped this node too.
 			err = m.files.RefreshKernelCopy(ctx, n.inode)
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
@@ -33,6 +32,9 @@ type subscription struct {
 	manager         *Manager
 	revision        txn.Revision
 	isKeyAppendOnly bool
+	// The store can have an append-only key from the start of its commit until the end of its deletion. plannedKeyCount counts those
+	// commits, notedKeyCount is its value at the last noteSubscription, and deletedKeyCount is that of the last deleted key.
+	plannedKeyCount, notedKeyCount, deletedKeyCount uint32
 	// The key is due when timer fires, or when childrenLock is released. Both can be nil.
 	timer        atomic.Pointer[subscriptionTimer]
 	childrenLock *File
@@ -62,7 +64,7 @@ func (u *subscription) releaseIfClosed(n *File) {
 		return
 	}
 	if u.cancelDeferral(n); u.manager != nil {
-		u.manager.config.Transactions.DeferDeletion(lock.GetSubscriptionKey(n.inode.GetNumber(), u.manager.incarnation.ID), u.revision)
+		u.manager.deleteKeyLater(n)
 		u.manager, u.revision, u.isKeyAppendOnly = nil, txn.Revision{}, false
 	}
 }
@@ -237,6 +239,7 @@ func (m *Manager) noteSubscription(n *File, revision txn.Revision, isAppendOnly 
 	u := &n.subscription
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.notedKeyCount = u.plannedKeyCount
 	if u.manager, u.revision, u.isKeyAppendOnly = m, revision, isAppendOnly; u.hasKey(m) {
 		u.cancelDeferral(n)
 	}

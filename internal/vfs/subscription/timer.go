@@ -79,7 +79,7 @@ func (m *Manager) deferSubscription(n *File, leased *metacache.LeasedEntry) bool
 	defer u.mutex.Unlock()
 	if u.readerCount == 0 || u.hasKey(m) {
 		return true
-	} else if u.manager == m || n.inode.GetMode() != metacache.Unlocked || !u.holdLease(m, leased.Revision) {
+	} else if u.manager == m || u.mayHaveAppendOnlyKey() || n.inode.GetMode() != metacache.Unlocked || !u.holdLease(m, leased.Revision) {
 		return false
 	}
 	// A later open does not postpone the subscription.

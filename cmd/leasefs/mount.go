@@ -30,6 +30,7 @@ func newMountCommand() *cobra.Command {
 	config := node.Config{Version: getVersion()}
 	var nodeName, logFile string
 	var allowOther, detach bool
+	var localNodeCount int
 	command := &cobra.Command{
 		Use:   "mount MOUNTPOINT",
 		Short: "Join a volume as a node and serve it at a mount point",
@@ -42,7 +43,9 @@ func newMountCommand() *cobra.Command {
 	applyPriority := addPriorityFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&nodeName, "node-name", "", "`name` of this node in the status and for the fence agent (default: the host name)")
-	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included")
+	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included, except --read-cache")
+	addSizeFlag(flags, &config.ReadCacheBytes, "read-cache", 0, "more memory for file data that is read repeatedly (default: up to an eighth of the machine's or cgroup's memory in all; none with --memory-limit)")
+	flags.IntVar(&localNodeCount, "local-nodes", 1, "`number` of nodes on this machine, which share the default of --read-cache")
 	flags.DurationVar(&config.FenceGrace, "fence-grace", membership.DefaultGrace, "how long a silent node stays a member if no other node needs what it holds")
 	flags.StringSliceVarP(&config.MountOptions, "options", "o", nil, "mount `options`, such as ro, noexec, suid or dev (default: nosuid,nodev)")
 	flags.BoolVar(&allowOther, "allow-other", os.Geteuid() == 0, "let all users access the mount, subject to file permissions; on by default for root")
@@ -66,11 +69,18 @@ func newMountCommand() *cobra.Command {
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("snapshot") && config.Snapshot == "" {
 			return errors.New("--snapshot is empty, expected a name from 'leasefs snapshot list'")
+		} else if localNodeCount < 1 {
+			return fmt.Errorf("--local-nodes is %d, expected at least 1", localNodeCount)
 		}
 		return config.Validate()
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		defer func() { config.Predecessor.ReportFailure(err) }()
+		if !flags.Changed("read-cache") && !flags.Changed("memory-limit") {
+			if config.ReadCacheBytes, err = node.GetDefaultReadCacheBytes(localNodeCount, config.MemoryLimit); err != nil {
+				slog.Warn("using no read cache; set --read-cache", "error", err)
+			}
+		}
 		target, err := volume.resolveWithDisk()
 		if err != nil {
 			return err

@@ -316,7 +316,7 @@ func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
 	}
 	// These nodes share their machine with the replicas, which must not queue behind them.
 	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name, "--nice=0", "--detach=false", "--keep-mount"}, l.listVolumeArguments()...)
-	return l.buildCommand(arguments), nil
+	return l.buildCommand(append(arguments, fmt.Sprint("--local-nodes=", len(l.state.Nodes)))), nil
 }
 
 func (l *launcher) listVolumeArguments() []string {

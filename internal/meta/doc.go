@@ -176,7 +176,8 @@
 //     have dirty pages. The next 32 bits count the changes of the size, the permissions and flag 1. 2^34, in version 3: a
 //     preallocation follows. 2^35, in version 3, and with every writer in version 4: the lock is no unfinished writer of kind 1. 2^36,
 //     in version 3: the preallocation may continue in "k" keys. 2^37, in version 3: the announced truncations follow. In version 4,
-//     2^38: the writer section follows, 2^39: the mapped holes follow, and 2^40: a regular file has lost its last execute bit
+//     2^38: the writer section follows, 2^39: the mapped holes follow, 2^40: a regular file has lost its last execute bit, and
+//     2^41: the content revision follows the mapped holes. That int is an earlier revision of this key with the same size and extents
 //   - preallocation | uints | The blocks of its ranges that no chunk stores, and the number of ranges here, at most 1,024. Then for
 //     each, its distance from the previous one and its length, in blocks of the file
 //   - announced truncations | uint | Written by 0.5.0, and no longer used

@@ -47,6 +47,8 @@ type Config struct {
 	Fence      fence.Config
 	// MemoryLimit is in bytes. 0 means vfs.DefaultMemoryLimit.
 	MemoryLimit int64
+	// ReadCacheBytes is the memory for reused file data, in addition to MemoryLimit.
+	ReadCacheBytes int64
 	// FenceGrace is membership.Config.Grace.
 	FenceGrace time.Duration
 	// MountOptions are allow_other and generic options such as ro, suid and dev.
@@ -107,7 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, vfs.DefaultMemoryLimit)
 	// The rest of the limit is for the program's code, the slabs and the fence's write buffers.
 	chunkio.LimitSlabs(config.MemoryLimit / 16)
-	debug.SetMemoryLimit(config.MemoryLimit * 3 / 4)
+	config.setHeapLimit(0)
 	debug.SetGCPercent(400)
 
 	e := &environment{config: config, reloader: &reloader{requests: make(chan struct{}, 1)}, closeDisk: func() error { return nil }}
@@ -223,6 +225,7 @@ func (e *environment) join(ctx context.Context, predecessor uint64) (_ *mount, e
 	m.server.Volume = watchdog.Volume{Endpoints: store.Endpoints, Name: store.Volume, UUID: e.volume.UUID, TLS: e.config.StoreTLS}
 	m.fs, err = vfs.Start(ctx, vfs.Config{
 		Membership: member, Volume: e.volume, Disk: chunkio.RestrictReads(e.device, e.volume), Kernel: m.server, MemoryLimit: e.config.MemoryLimit, WallClock: time.Now,
+		ReadCacheBytes: e.config.ReadCacheBytes, OnReadCacheUse: e.config.setHeapLimit,
 	})
 	return m, err
 }

@@ -95,6 +95,7 @@ func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall boo
 	} else if err != nil {
 		return err
 	}
+	t.KeepContent()
 	records[0].AccessTime = fs.accessTimes.GetAccessTime(n.GetNumber(), getTimesOf(records[0]))
 	return nil
 }

@@ -1,4 +1,8 @@
-// Package chunkcache keeps the published chunks of locked files in memory.
+// Package chunkcache keeps the published chunks of files in memory.
+//
+// A segment is transient or reused. The first sequential read of a file adds transient segments, which have a small limit of their own
+// and end with the file's lock. So data that is read once needs no new memory, and evicts no reference. Reused segments can fill the
+// cache, and outlast the lock under the Version of their file.
 //
 // Lock order: the cache's mutex is a leaf, and follows the mutex of the caller's inode.
 package chunkcache
@@ -15,13 +19,28 @@ import (
 
 // File is the cached part of one file. The zero value has no chunks.
 type File struct {
-	// chunks is guarded by Cache.mutex.
+	// content is guarded by Cache.mutex, and may be nil.
+	content *content
+}
+
+// content is the chunks of a File, or of a retained Version. Cache.mutex guards it.
+type content struct {
 	chunks map[uint64]Chunk
+	// transientCount counts the transient segments in the cache.
+	transientCount int
+	// version is zero unless Cache.retained has this content.
+	version Version
+}
+
+func (f *File) find(index uint64) (chunk Chunk, isCached bool) {
+	if f.content != nil {
+		chunk, isCached = f.content.chunks[index]
+	}
+	return chunk, isCached
 }
 
 // Segment is chunks of one file that are read from the disk together.
 type Segment struct {
-	file    *File
 	Indexes []uint64
 	Chunks  []meta.Chunk
 	// contents and err are set before ready is closed.
@@ -33,11 +52,15 @@ type Segment struct {
 	references int
 	byteCount  int64
 	element    *list.Element
+	content    *content
+	isReused   bool
+	// lastUse is a value of Cache.useCount.
+	lastUse uint64
 }
 
 // NewSegment returns an empty segment. The caller adds chunks, and then calls Insert and FinishLoad.
-func NewSegment(file *File) *Segment {
-	return &Segment{file: file, ready: make(chan struct{}), references: 1}
+func NewSegment(isReused bool) *Segment {
+	return &Segment{ready: make(chan struct{}), references: 1, isReused: isReused}
 }
 
 // AddChunk adds the chunk at index of the file.
@@ -75,26 +98,108 @@ func (c Chunk) GetStored() meta.Chunk { return c.Segment.Chunks[c.position] }
 // GetData requires that the segment has been loaded.
 func (c Chunk) GetData() []byte { return c.Segment.contents.Data[c.position] }
 
-// Cache holds published chunks of locked files, and evicts the least recently used segment.
+// Cache holds published chunks, and evicts the least recently used segment.
 //
 // Chunks enter and are dropped under their inode's mutex, and enter before they are loaded, so a
 // load that finishes late cannot bring back a chunk that was overwritten or unlocked meanwhile.
 type Cache struct {
-	LimitBytes int64
+	// LimitBytes bounds the transient segments, and together with ExtraBytes all segments.
+	LimitBytes, ExtraBytes int64
+	// OnExtraUse, unless it is nil, is called with the mutex held when the use of ExtraBytes has changed by a step. It gets an upper bound.
+	OnExtraUse func(byteCount int64)
 
-	mutex     sync.Mutex
-	recency   list.List
-	usedBytes int64
+	mutex              sync.Mutex
+	transient, reused  segmentList
+	useCount           uint64
+	reportedExtraBytes int64
+	// retained has the contents without a lock, by inode number. Each has a segment in reused.
+	retained map[uint64]*content
 }
 
-// Acquire returns a referenced chunk, if it is cached or being loaded.
-func (c *Cache) Acquire(file *File, index uint64) (Chunk, bool) {
+// segmentList has the most recently used segment at its front.
+type segmentList struct {
+	list.List
+	byteCount int64
+}
+
+// findOldest returns nil if l is empty.
+func (l *segmentList) findOldest() *Segment {
+	if l.Len() == 0 {
+		return nil
+	}
+	return l.Back().Value.(*Segment) //nolint:forcetypeassert // The list holds only segments.
+}
+
+const extraStepBytes = 16 << 20
+
+func (c *Cache) getList(s *Segment) *segmentList {
+	if s.isReused {
+		return &c.reused
+	}
+	return &c.transient
+}
+
+// link requires mutex.
+func (c *Cache) link(s *Segment) {
+	segments := c.getList(s)
+	c.useCount++
+	segments.byteCount, s.element, s.lastUse = segments.byteCount+s.byteCount, segments.PushFront(s), c.useCount
+	if !s.isReused {
+		s.content.transientCount++
+	}
+}
+
+// unlink requires mutex.
+func (c *Cache) unlink(s *Segment) {
+	segments := c.getList(s)
+	segments.Remove(s.element)
+	segments.byteCount, s.element = segments.byteCount-s.byteCount, nil
+	if !s.isReused {
+		s.content.transientCount--
+	}
+}
+
+// reference requires mutex.
+func (c *Cache) reference(s *Segment, isReused bool) {
+	if s.references++; isReused && !s.isReused {
+		c.unlink(s)
+		s.isReused = true
+		c.link(s)
+		return
+	}
+	c.useCount++
+	s.lastUse = c.useCount
+	c.getList(s).MoveToFront(s.element)
+}
+
+// enforceLimits requires mutex.
+func (c *Cache) enforceLimits() {
+	for c.transient.byteCount > c.LimitBytes {
+		c.evict(c.transient.findOldest())
+	}
+	for c.transient.byteCount+c.reused.byteCount > c.LimitBytes+c.ExtraBytes {
+		oldest, other := c.reused.findOldest(), c.transient.findOldest()
+		if other != nil && other.lastUse < oldest.lastUse {
+			oldest = other
+		}
+		c.evict(oldest)
+	}
+	usedBytes := c.transient.byteCount + c.reused.byteCount
+	metrics.CachedBytes.Set(float64(usedBytes))
+	extraBytes := max(usedBytes-c.LimitBytes, 0)
+	if c.OnExtraUse != nil && (extraBytes > c.reportedExtraBytes || extraBytes < c.reportedExtraBytes-2*extraStepBytes) {
+		c.reportedExtraBytes = min(extraBytes+extraStepBytes, c.ExtraBytes)
+		c.OnExtraUse(c.reportedExtraBytes)
+	}
+}
+
+// Acquire returns a referenced chunk, if it is cached or being loaded. With isReused, its segment is no longer transient.
+func (c *Cache) Acquire(file *File, index uint64, isReused bool) (Chunk, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	chunk, isCached := file.chunks[index]
+	chunk, isCached := file.find(index)
 	if isCached {
-		chunk.Segment.references++
-		c.recency.MoveToFront(chunk.Segment.element)
+		c.reference(chunk.Segment, isReused)
 	}
 	return chunk, isCached
 }
@@ -103,28 +208,26 @@ func (c *Cache) Acquire(file *File, index uint64) (Chunk, bool) {
 func (c *Cache) Contains(file *File, index uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, isCached := file.chunks[index]
+	_, isCached := file.find(index)
 	return isCached
 }
 
 // Insert caches the chunks of a segment, which need not be loaded yet.
-func (c *Cache) Insert(s *Segment) {
+func (c *Cache) Insert(file *File, s *Segment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.file.chunks == nil {
-		s.file.chunks = map[uint64]Chunk{}
+	if file.content == nil {
+		file.content = &content{chunks: map[uint64]Chunk{}}
 	}
+	s.content = file.content
 	for position, index := range s.Indexes {
-		s.file.chunks[index] = Chunk{s, position}
+		s.content.chunks[index] = Chunk{s, position}
 		s.byteCount += int64(s.Chunks[position].Length)
 	}
 	s.byteCount = int64(chunkio.GetBufferCapacity(int(s.byteCount)))
 	s.references += len(s.Indexes)
-	s.element = c.recency.PushFront(s)
-	for c.usedBytes += s.byteCount; c.usedBytes > c.LimitBytes; {
-		c.evict(c.recency.Back().Value.(*Segment)) //nolint:forcetypeassert // The list holds only segments.
-	}
-	metrics.CachedBytes.Set(float64(c.usedBytes))
+	c.link(s)
+	c.enforceLimits()
 }
 
 // FinishLoad takes ownership of contents. After an error, the segment leaves the cache.
@@ -136,9 +239,9 @@ func (c *Cache) FinishLoad(s *Segment, contents chunkio.Contents, err error) {
 
 // InsertLoaded caches one chunk, and takes ownership of its contents.
 func (c *Cache) InsertLoaded(file *File, index uint64, chunk meta.Chunk, contents chunkio.Contents) {
-	loaded := &Segment{file: file, Indexes: []uint64{index}, Chunks: []meta.Chunk{chunk}, ready: make(chan struct{}), contents: contents}
+	loaded := &Segment{Indexes: []uint64{index}, Chunks: []meta.Chunk{chunk}, ready: make(chan struct{}), contents: contents}
 	close(loaded.ready)
-	c.Insert(loaded)
+	c.Insert(file, loaded)
 }
 
 // evict requires mutex.
@@ -146,13 +249,15 @@ func (c *Cache) evict(s *Segment) {
 	if s.element == nil {
 		return
 	}
-	c.recency.Remove(s.element)
-	c.usedBytes, s.element = c.usedBytes-s.byteCount, nil
+	c.unlink(s)
 	for _, index := range s.Indexes {
-		if s.file.chunks[index].Segment == s {
-			delete(s.file.chunks, index)
+		if s.content.chunks[index].Segment == s {
+			delete(s.content.chunks, index)
 			s.unreference()
 		}
+	}
+	if len(s.content.chunks) == 0 {
+		c.endRetention(s.content)
 	}
 }
 
@@ -176,8 +281,8 @@ func (c *Cache) Release(s *Segment, evicts bool) {
 func (c *Cache) DropChunk(file *File, index uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if chunk, isCached := file.chunks[index]; isCached {
-		if delete(file.chunks, index); len(chunk.Segment.Indexes) == 1 {
+	if chunk, isCached := file.find(index); isCached {
+		if delete(file.content.chunks, index); len(chunk.Segment.Indexes) == 1 {
 			c.evict(chunk.Segment)
 		}
 		chunk.Segment.unreference()
@@ -188,18 +293,30 @@ func (c *Cache) DropChunk(file *File, index uint64) {
 func (c *Cache) DropFile(file *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, chunk := range file.chunks {
-		c.evict(chunk.Segment)
+	c.dropContent(file.content)
+	file.content = nil
+}
+
+// dropContent requires mutex, and accepts nil.
+func (c *Cache) dropContent(dropped *content) {
+	if dropped != nil {
+		for _, chunk := range dropped.chunks {
+			c.evict(chunk.Segment)
+		}
 	}
-	file.chunks = nil
 }
 
 // UseLoadedChunk calls use if the chunk is in memory. It requires the inode's mutex.
 func (c *Cache) UseLoadedChunk(file *File, index uint64, use func(data []byte)) {
-	if chunk, isCached := c.Acquire(file, index); isCached {
-		if chunk.Segment.IsReady() && chunk.Segment.err == nil {
-			use(chunk.GetData())
-		}
-		c.Release(chunk.Segment, false)
+	if chunk, isCached := c.Acquire(file, index, false); isCached {
+		c.useAndRelease(chunk, use)
 	}
+}
+
+func (c *Cache) useAndRelease(chunk Chunk, use func(data []byte)) (isLoaded bool) {
+	defer c.Release(chunk.Segment, false)
+	if isLoaded = chunk.Segment.IsReady() && chunk.Segment.err == nil; isLoaded {
+		use(chunk.GetData())
+	}
+	return isLoaded
 }

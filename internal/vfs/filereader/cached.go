@@ -35,6 +35,7 @@ type cachedRead struct {
 	loads   []*chunkcache.Segment
 	// Segments that end at or below consumedOffset leave the cache after the read.
 	consumedOffset uint64
+	isReused       bool
 }
 
 // ReadCachedAndUnlock requires the inode's mutex, a lock and a hold on the horizon. It waits for the
@@ -42,14 +43,14 @@ type cachedRead struct {
 func (r *Reader) ReadCachedAndUnlock(ctx context.Context, request Request, offset uint64, destination []byte, countHandles func() int, send SendFunc) (int, error) {
 	n, size := request.File, request.Size
 	destination = ClampToSize(destination, offset, size)
-	c := &cachedRead{reader: r, Request: request}
+	c := &cachedRead{reader: r, Request: request, isReused: r.predictReuse(request, offset, len(destination))}
 	defer c.releaseSources()
 	err := c.planRange(ctx, offset, destination)
 	if err == nil {
 		c.planReadahead(ctx, offset+uint64(len(destination)), r.advanceReadahead(request.Stream, offset, len(destination), size, c.isReadaheadLate()))
 	}
 	// The only reader of a file that is larger than the cache would evict its own data before it reads it again.
-	if request.Stream.sequentialBytes.Load() >= maxReadahead && size > uint64(r.config.Chunks.LimitBytes) && countHandles() == 1 {
+	if !c.isReused && request.Stream.sequentialBytes.Load() >= maxReadahead && size > uint64(r.config.Chunks.LimitBytes) && countHandles() == 1 {
 		c.consumedOffset = offset + uint64(len(destination))
 	}
 	c.startLoads()
@@ -108,7 +109,7 @@ func (c *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 			if err := c.Buffer.ReadChunk(ctx, index, func(data []byte) { copyChunk(destination, offset, data, index) }); err != nil {
 				return err
 			}
-		} else if source, isCached := r.config.Chunks.Acquire(&n.chunks, index); isCached {
+		} else if source, isCached := r.config.Chunks.Acquire(&n.chunks, index, c.isReused); isCached {
 			c.sources = append(c.sources, source)
 		} else if extentBlock, err := r.GetExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
 			return err
@@ -123,7 +124,7 @@ func (c *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 
 func (c *cachedRead) addToLoad(index uint64, chunk meta.Chunk) *chunkcache.Segment {
 	if last := len(c.loads) - 1; last < 0 || c.loads[last].Indexes[0]/chunksPerSegment != index/chunksPerSegment {
-		c.loads = append(c.loads, chunkcache.NewSegment(&c.File.chunks))
+		c.loads = append(c.loads, chunkcache.NewSegment(c.isReused))
 	}
 	load := c.loads[len(c.loads)-1]
 	load.AddChunk(index, chunk)
@@ -134,7 +135,7 @@ func (c *cachedRead) addToLoad(index uint64, chunk meta.Chunk) *chunkcache.Segme
 func (c *cachedRead) startLoads() {
 	r, number := c.reader, c.File.inode.GetNumber()
 	for _, load := range c.loads {
-		r.config.Chunks.Insert(load)
+		r.config.Chunks.Insert(&c.File.chunks, load)
 		hold := r.config.Horizon.Acquire()
 		go func() {
 			defer r.config.Horizon.Release(hold)

@@ -14,10 +14,16 @@ type Stream struct {
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
 	// isStreaming means that the stream counts in Streams.
 	isStreaming atomic.Bool
+	// isRepeated means that the file was in Streams.finished when this stream read offset 0.
+	isRepeated atomic.Bool
 }
 
 // Streams counts the handles of a node that are in the middle of a sequential read.
-type Streams struct{ count atomic.Int64 }
+type Streams struct {
+	count atomic.Int64
+	// finished has, by a hash, the numbers of the files whose end a sequential read has reached.
+	finished [1 << finishedSlotBits]atomic.Uint64
+}
 
 // End follows the last read of stream.
 func (streams *Streams) End(stream *Stream) { streams.setStreaming(stream, false) }

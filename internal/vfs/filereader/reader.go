@@ -1,5 +1,6 @@
 // Package filereader reads the extents and chunks of files: from a metacache.View without a lock, or under a lock through the
-// extent and chunk caches, with readahead.
+// extent and chunk caches, with readahead. Reused chunks outlast a shared lock, and serve each later lock or view with the same
+// content revision.
 //
 // It has no mutex of its own. The metacache.Inode.Mutex guards a File, and is taken before the mutex of the chunk cache.
 package filereader
@@ -45,6 +46,8 @@ type File struct {
 	extentBlocks map[uint64]meta.ExtentBlock
 	// chunks is guarded by the mutex of the chunk cache.
 	chunks chunkcache.File
+	// version is zero unless the lock is shared, and the chunks may outlast it.
+	version chunkcache.Version
 }
 
 // Initialize precedes all other uses.

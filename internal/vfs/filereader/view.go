@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
@@ -71,7 +72,7 @@ func (r *Reader) ReadChunks(ctx context.Context, number uint64, chunks []meta.Ch
 // ReadFromView reads the published version of a file without a lock, and caches nothing. The caller
 // holds the horizon from before it read v.
 func (r *Reader) ReadFromView(ctx context.Context, v *metacache.View, offset uint64, destination []byte) (int, error) {
-	chunks := make([]meta.Chunk, 0, 1)
+	chunks, version := make([]meta.Chunk, 0, 1), r.getVersion(v.Record)
 	chunkOffsets := make([]uint64, 0, 1)
 	compacted := ClampToSize(destination, offset, v.Record.Size)
 	first, end := meta.GetChunkRange(offset, len(compacted))
@@ -80,7 +81,8 @@ func (r *Reader) ReadFromView(ctx context.Context, v *metacache.View, offset uin
 		if chunk.ValidLength < meta.ChunkSize {
 			copyChunk(compacted, offset, nil, index)
 		}
-		if !chunk.IsHole() {
+		copyRetained := func(data []byte) { copyOverlap(compacted, offset, data, index*meta.ChunkSize) }
+		if !chunk.IsHole() && (version == chunkcache.Version{} || !r.config.Chunks.UseRetainedChunk(version, index, copyRetained)) {
 			chunks, chunkOffsets = append(chunks, chunk), append(chunkOffsets, index*meta.ChunkSize)
 		}
 	}

@@ -52,6 +52,7 @@ func (ns *Namespace) Link(ctx context.Context, n *metacache.Inode, key metacache
 			return err
 		}
 		record.Links++
+		t.KeepContent()
 		t.Bind(key, record)
 		t.Touch(key.Parent)
 		return nil

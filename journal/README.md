@@ -17,6 +17,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [A process that loses an advisory lock is killed](decisions/kill-lock-holders.md)
 - [A truncation beside mapped pages stops its caller](decisions/mapped-resize.md)
 - [The death of a node kills no caller that it has stopped](decisions/tracer-of-stopped-calls.md)
+- [More member slots, and no shared ones](decisions/member-slots.md)
 - [No code for clusters with 0.3 or 0.4](decisions/mixed-versions.md)
 - [The mount point is reserved before anything can fail, and has its own configuration file](decisions/mount-point-before-the-store.md)
 - [Mutual TLS for the NBD server](decisions/nbd-mutual-tls.md)

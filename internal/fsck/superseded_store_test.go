@@ -20,7 +20,7 @@ import (
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 )
 
-const firstDataOffset = meta.FirstDataBlock * disk.BlockSize
+const firstDataOffset = (meta.FirstDataBlock + meta.ExtraSlotCount) * disk.BlockSize
 
 // interceptedMethod attaches writers that call beforeWrite with the offset of each write, and fail with its error.
 type interceptedMethod struct {

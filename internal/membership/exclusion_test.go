@@ -71,8 +71,8 @@ func TestJoinSkipsTheDiskSlotOfAMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		first := v.Join(v.NewConfig(nil, nil))
-		putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(first.ID+meta.MemberSlotCount-1, meta.FormatVersion), 0)
-		require.Equal(t, first.ID+meta.MemberSlotCount+1, v.Join(v.NewConfig(nil, nil)).ID)
+		putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(first.ID+v.CountSlots()-1, meta.FormatVersion), 0)
+		require.Equal(t, first.ID+v.CountSlots()+1, v.Join(v.NewConfig(nil, nil)).ID)
 	})
 }
 

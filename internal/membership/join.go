@@ -93,7 +93,10 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
-	id, err := issueID(ctx, config.Client, volume, findSlotUsers(peers, retentions))
+	unfencedPeers := slices.DeleteFunc(slices.Clone(peers), func(peer Member) bool { // See waitForPredecessors.
+		return current.Volume.FormatVersion < meta.FormatVersion || checkPeer(config, peer) != nil
+	})
+	id, err := issueID(ctx, config.Client, volume, findSlotUsers(config, volume, unfencedPeers, retentions))
 	if err != nil {
 		return nil, err
 	}
@@ -181,12 +184,16 @@ func wrapPeerError(member Member, err error) error {
 }
 
 func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error {
-	isChecked := map[uint64]bool{i.ID: true}
+	isChecked := map[uint64]bool{}
 	for _, member := range checked {
 		isChecked[member.Incarnation] = true
 	}
 	members, err := readMembers(ctx, i.Client)
 	if err != nil {
+		return err
+	}
+	members = slices.DeleteFunc(members, func(member Member) bool { return member.Incarnation == i.ID })
+	if err := i.checkSlotUnshared(ctx, members); err != nil {
 		return err
 	}
 	members = slices.DeleteFunc(members, func(member Member) bool { return isChecked[member.Incarnation] })
@@ -199,7 +206,7 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 }
 
 // issueID returns an id that no other caller gets. A lost reply only skips an id.
-func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, slots *slotUsers) (uint64, error) {
+func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, slots slotUsers) (uint64, error) {
 	key := meta.ClassIncarnation.Key()
 	for backoff := time.Millisecond; ; {
 		start := time.Now()
@@ -211,9 +218,9 @@ func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, slots *
 		if err != nil {
 			return 0, err
 		}
-		id := slots.selectID(lastID)
-		if id > meta.MaxIncarnation {
-			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
+		id, err := slots.selectID(lastID)
+		if err != nil {
+			return 0, err
 		}
 		var operation kv.Operation
 		state.RequireUnchanged(&operation)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,33 +11,56 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// slotUsers tells for each member slot who may write it.
-type slotUsers struct{ hasMember, hasRetainer [meta.MemberSlotCount]bool }
+// ErrNoMemberSlot reports a node that the disk cannot record, so that a recovery could not fence it.
+var ErrNoMemberSlot = errors.New("no member slot is free on the disk")
 
-func findSlotUsers(peers []Member, retentions []meta.Retention) *slotUsers {
-	var users slotUsers
-	for _, peer := range peers {
-		users.hasMember[peer.Incarnation%meta.MemberSlotCount] = true
-	}
-	for _, retention := range retentions {
-		if retention.Kind == meta.RetainedAreas {
-			users.hasRetainer[retention.Incarnation%meta.MemberSlotCount] = true
-		}
-	}
-	return &users
+// slotUsers has the incarnations that may write a member slot, by slot index.
+type slotUsers struct {
+	volume  meta.Volume
+	byIndex map[uint64]uint64
 }
 
-// selectID returns the first id after lastID whose slot nobody may write. Failing that, it shares the slot of a
-// revoked incarnation, and then that of a member.
-func (u *slotUsers) selectID(lastID uint64) uint64 {
-	for _, sharesWithRetainer := range []bool{false, true} {
-		for id := lastID + 1; id <= lastID+meta.MemberSlotCount; id++ {
-			if slot := id % meta.MemberSlotCount; !u.hasMember[slot] && (sharesWithRetainer || !u.hasRetainer[slot]) {
-				return id
-			}
+// findSlotUsers omits config.Predecessor, which has given up its disk access, and the retentions that an attach releases.
+func findSlotUsers(config Config, volume meta.Volume, peers []Member, retentions []meta.Retention) slotUsers {
+	users := slotUsers{volume, map[uint64]uint64{}}
+	for _, peer := range peers {
+		if peer.Incarnation != config.Predecessor {
+			users.byIndex[volume.GetSlotIndex(peer.Incarnation)] = peer.Incarnation
 		}
 	}
-	return lastID + 1
+	for _, retention := range retentions {
+		if retention.Kind == meta.RetainedAreas && !config.hasEnded(retention) {
+			users.byIndex[volume.GetSlotIndex(retention.Incarnation)] = retention.Incarnation
+		}
+	}
+	return users
+}
+
+// selectID returns the first id after lastID whose slot nobody may write.
+func (u slotUsers) selectID(lastID uint64) (uint64, error) {
+	for id := lastID + 1; id <= lastID+u.volume.CountSlots(); id++ {
+		if id > meta.MaxIncarnation {
+			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
+		} else if _, isUsed := u.byIndex[u.volume.GetSlotIndex(id)]; !isUsed {
+			return id, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: this volume supports %d nodes, including fenced ones that keep their areas; unmount a node, or run 'leasefs fence release'",
+		ErrNoMemberSlot, u.volume.CountSlots())
+}
+
+// checkSlotUnshared follows the commit of the member key, and precedes the first write of the slot. peers must have been read after that
+// commit. Concurrent joins can select the same slot, and at least the later one fails here.
+func (i *Incarnation) checkSlotUnshared(ctx context.Context, peers []Member) error {
+	retentions, err := ListRetentions(ctx, i.Client) // A peer that is fenced meanwhile is in one of the two lists.
+	if err != nil {
+		return err
+	}
+	if user, isUsed := findSlotUsers(i.Config, i.volume, peers, retentions).byIndex[i.volume.GetSlotIndex(i.ID)]; isUsed {
+		return fmt.Errorf("%w: incarnation %d has joined concurrently with the slot of incarnation %d, and this volume supports %d nodes",
+			ErrNoMemberSlot, user, i.ID, i.volume.CountSlots())
+	}
+	return nil
 }
 
 // writeSlot records the incarnation on the disk. A generation of 0 records its leave.
@@ -50,7 +74,7 @@ func (i *Incarnation) writeSlot(generation uint64) error {
 func writeMemberSlot(writer fence.Writer, volume meta.Volume, slot meta.MemberSlot) error {
 	value, err := volume.EncodeMemberSlot(slot)
 	if err == nil {
-		err = writer.Write(slot.GetOffset(), [][]byte{value})
+		err = writer.Write(volume.GetSlotOffset(slot.Incarnation), [][]byte{value})
 	}
 	if err != nil {
 		return fmt.Errorf("record incarnation %d on the disk: %w", slot.Incarnation, err)
@@ -66,7 +90,7 @@ func RestoreLostMembers(ctx context.Context, config Config) error {
 		return err
 	}
 	// A slot is written after its generation has committed, so the disk is read first.
-	blocks, err := readBlocks(ctx, config.Disk, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	blocks, err := readBlocks(ctx, config.Disk, meta.MemberSlotsOffset, volume.GetSlotsLength())
 	if err != nil {
 		return err
 	}
@@ -90,7 +114,7 @@ func RestoreLostMembers(ctx context.Context, config Config) error {
 
 // ReadOpenSlots returns the slots of the nodes that joined after generation, and whose end the disk does not record.
 func ReadOpenSlots(ctx context.Context, device DiskReader, volume meta.Volume, generation uint64) ([]meta.MemberSlot, error) {
-	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, volume.GetSlotsLength())
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func TestYoungerMemberFencesIfTheOldestCannot(t *testing.T) {
 func TestConcurrentJoinsNeedFewRequestsEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memberCount, maxRequestsPerJoin = 200, 40
-		v := memvolume.Format(t, 4)
+		v := formatNewVolume(t)
 		var requestCount atomic.Int64
 		var joins sync.WaitGroup
 		for range memberCount {

@@ -19,9 +19,9 @@ func WriteAsMember(ctx context.Context, config Config, offline *records.Offline,
 	if err != nil {
 		return err
 	}
-	id := findSlotUsers(nil, retentions).selectID(offline.LastIncarnation)
-	if id > meta.MaxIncarnation {
-		return fmt.Errorf("the volume has used all %d incarnation ids", offline.LastIncarnation)
+	id, err := findSlotUsers(config, offline.Volume, nil, retentions).selectID(offline.LastIncarnation)
+	if err != nil {
+		return err
 	}
 	offline.LastIncarnation = id
 	if err := offline.Commit(ctx, &kv.Operation{}); err != nil {

@@ -73,8 +73,8 @@ func TestJoinSkipsTheDiskSlotOfARevokedWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		victim := addRetainer(t, v)
-		putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(victim.ID+meta.MemberSlotCount-1, meta.FormatVersion), 0)
-		require.Equal(t, victim.ID+meta.MemberSlotCount+1, v.Join(newRemoteConfig(v)).ID)
+		putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(victim.ID+v.CountSlots()-1, meta.FormatVersion), 0)
+		require.Equal(t, victim.ID+v.CountSlots()+1, v.Join(newRemoteConfig(v)).ID)
 	})
 }
 

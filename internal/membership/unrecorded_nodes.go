@@ -36,7 +36,7 @@ func CheckConverted(ctx context.Context, device DiskReader, volume meta.Volume, 
 	if err != nil {
 		return err
 	}
-	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, volume.GetSlotsLength())
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func TestRecoveryRefusesOlderNodesThatJoinedAfterTheBackup(t *testing.T) {
 				if slot := (meta.MemberSlot{Member: meta.Member{Incarnation: test.slotID, HasMarker: true, IsOfflineCommand: test.isRepairSlot}}); test.slotID != 0 {
 					value, err := v.EncodeMemberSlot(slot)
 					require.NoError(t, err)
-					require.NoError(t, writer.Write(slot.GetOffset(), [][]byte{value}))
+					require.NoError(t, writer.Write(v.GetSlotOffset(slot.Incarnation), [][]byte{value}))
 				}
 				config.AssumesFenced = test.assumesFenced
 				require.ErrorIs(t, admin.RecoverVolume(t.Context(), config), test.expectedErr)

@@ -4,20 +4,22 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 )
 
-// The blocks before the generation stamps hold one MemberSlot each.
+// Each MemberSlot has one block. The base slots precede the generation stamps, and the extra slots follow them.
 const (
-	// MemberSlotCount is the number of members that the disk can record at once.
-	MemberSlotCount = 192
-	// MemberSlotsOffset and MemberSlotsLength are the byte range of all slots.
-	MemberSlotsOffset = StampOffset - MemberSlotsLength
-	MemberSlotsLength = MemberSlotCount * disk.BlockSize
+	// BaseSlotCount is the number of slots that every volume has.
+	BaseSlotCount = 192
+	// ExtraSlotCount is the Volume.ExtraSlotCount of a new volume. It keeps area 0 aligned to 1 MiB.
+	ExtraSlotCount = 1024
+	// MemberSlotsOffset is the disk offset of the first slot.
+	MemberSlotsOffset = StampOffset - BaseSlotCount*disk.BlockSize
 
+	// firstExtraSlotVersion is the first format version whose new volumes have extra slots.
+	firstExtraSlotVersion = 4
 	// slotHeaderLength covers the volume UUID and three numbers.
 	slotHeaderLength = 16 + 3*8
 	checksumLength   = 4
@@ -31,9 +33,33 @@ type MemberSlot struct {
 	Generation uint64
 }
 
-// GetOffset returns the disk offset of the slot.
-func (s MemberSlot) GetOffset() int64 {
-	return MemberSlotsOffset + int64(s.Incarnation%MemberSlotCount)*disk.BlockSize
+// GetSuperblockVolume returns the fields of a volume record that superblock implies, which locate the stamps and member slots.
+func GetSuperblockVolume(superblock disk.Superblock) Volume {
+	volume := Volume{UUID: superblock.UUID, FormatVersion: superblock.FormatVersion}
+	if superblock.FormatVersion >= firstExtraSlotVersion {
+		volume.ExtraSlotCount = ExtraSlotCount
+	}
+	return volume
+}
+
+// CountSlots returns the number of members that the disk can record at once.
+func (v Volume) CountSlots() uint64 { return BaseSlotCount + v.ExtraSlotCount }
+
+// GetSlotIndex returns the index of the slot that incarnation writes.
+func (v Volume) GetSlotIndex(incarnation uint64) uint64 { return incarnation % v.CountSlots() }
+
+// GetSlotOffset returns the disk offset of the slot that incarnation writes.
+func (v Volume) GetSlotOffset(incarnation uint64) int64 {
+	index := int64(v.GetSlotIndex(incarnation))
+	if index >= BaseSlotCount {
+		index += stampSlotCount
+	}
+	return MemberSlotsOffset + index*disk.BlockSize
+}
+
+// GetSlotsLength returns the length of the byte range from MemberSlotsOffset that has all slots, and the stamps between them.
+func (v Volume) GetSlotsLength() int {
+	return int(v.GetFirstBlock(0)*disk.BlockSize - MemberSlotsOffset)
 }
 
 // EncodeMemberSlot returns the leading bytes of a slot.
@@ -49,9 +75,10 @@ func (v Volume) EncodeMemberSlot(slot MemberSlot) ([]byte, error) {
 	return binary.LittleEndian.AppendUint32(value, disk.Checksum(value)), nil
 }
 
-// DecodeMemberSlots returns the intact slots that belong to this volume.
+// DecodeMemberSlots returns the intact slots that belong to this volume. blocks has GetSlotsLength bytes from MemberSlotsOffset.
 func (v Volume) DecodeMemberSlots(blocks []byte) (slots []MemberSlot) {
-	for block := range slices.Chunk(blocks, disk.BlockSize) {
+	for index := range v.CountSlots() {
+		block := blocks[v.GetSlotOffset(index)-MemberSlotsOffset:][:disk.BlockSize]
 		fields, hasUUID := bytes.CutPrefix(block, v.UUID[:])
 		if !hasUUID {
 			continue

@@ -114,7 +114,7 @@ func (d *decoder) readRuns(v Volume, key string) ([]Run, error) {
 	var previousEnd uint64
 	for len(d.data) > 0 {
 		run := d.readRun(&previousEnd)
-		d.require(v.GetArea(run.Block) == v.GetArea(run.GetEnd()-1))
+		d.require(run.Block >= v.GetFirstBlock(0) && v.GetArea(run.Block) == v.GetArea(run.GetEnd()-1))
 		if !d.discardsContent {
 			runs = append(runs, run)
 		}

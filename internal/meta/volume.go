@@ -17,7 +17,7 @@ import (
 const (
 	// FormatVersion is the version of the stored format that this program writes. It includes all earlier ones.
 	FormatVersion = 4
-	// FirstDataBlock is the first block of area 0. Earlier blocks are reserved for the superblock.
+	// FirstDataBlock is the first block of area 0 on a volume without extra member slots. No volume has data before it.
 	FirstDataBlock = 256
 	// MinDiskSize is the smallest disk that can be formatted.
 	MinDiskSize = 16 << 20
@@ -52,6 +52,8 @@ type Volume struct {
 	// AreaBlocks is the size of an area, the unit in which nodes own space.
 	AreaBlocks uint64 `json:"area_blocks"`
 	AreaCount  uint64 `json:"area_count"`
+	// ExtraSlotCount is the number of member slots between the generation stamps and area 0. It is 0 or ExtraSlotCount, and never changes.
+	ExtraSlotCount uint64 `json:"extra_slot_count,omitempty"`
 	// RecoveryID is a random token that each run of the recover command replaces.
 	RecoveryID string `json:"recovery_id,omitempty"`
 	// RecoveredIncarnations were members in a backup or snapshot that was restored, which can have discarded their later commits.
@@ -78,6 +80,8 @@ func (v Volume) CheckComplete() error {
 func (v Volume) CheckGeometry() error {
 	if v.AreaBlocks < minAreaBlocks || v.AreaBlocks > maxAreaBlocks || v.AreaBlocks%64 != 0 || v.AreaCount == 0 || v.AreaCount > maxBlock/v.AreaBlocks {
 		return fmt.Errorf("the volume would have %d areas of %d blocks, expected 1 to %d blocks in all", v.AreaCount, v.AreaBlocks, uint64(maxBlock))
+	} else if v.ExtraSlotCount != 0 && v.ExtraSlotCount != ExtraSlotCount {
+		return fmt.Errorf("the volume would have %d extra member slots, expected 0 or %d", v.ExtraSlotCount, ExtraSlotCount)
 	}
 	return nil
 }
@@ -89,7 +93,7 @@ func NewVolume(diskSize int64) (Volume, error) {
 	}
 	idealBlocks := uint64(diskSize) / disk.BlockSize / targetAreaCount
 	volume := Volume{
-		UUID: uuid.New(), FormatVersion: FormatVersion,
+		UUID: uuid.New(), FormatVersion: FormatVersion, ExtraSlotCount: ExtraSlotCount,
 		AreaBlocks: min(max(uint64(1)<<(bits.Len64(idealBlocks)-1), minAreaBlocks), maxAreaBlocks),
 	}
 	volume.AreaCount = volume.CountAreas(diskSize)
@@ -98,14 +102,16 @@ func NewVolume(diskSize int64) (Volume, error) {
 
 // CountAreas returns how many whole areas fit on a disk of diskSize bytes.
 func (v Volume) CountAreas(diskSize int64) uint64 {
-	return (max(uint64(diskSize)/disk.BlockSize, FirstDataBlock) - FirstDataBlock) / v.AreaBlocks
+	return (max(uint64(diskSize)/disk.BlockSize, v.GetFirstBlock(0)) - v.GetFirstBlock(0)) / v.AreaBlocks
 }
 
 // GetArea returns the area of a block.
-func (v Volume) GetArea(block uint64) uint64 { return (block - FirstDataBlock) / v.AreaBlocks }
+func (v Volume) GetArea(block uint64) uint64 { return (block - v.GetFirstBlock(0)) / v.AreaBlocks }
 
 // GetFirstBlock returns the first block of an area.
-func (v Volume) GetFirstBlock(area uint64) uint64 { return FirstDataBlock + area*v.AreaBlocks }
+func (v Volume) GetFirstBlock(area uint64) uint64 {
+	return FirstDataBlock + v.ExtraSlotCount + area*v.AreaBlocks
+}
 
 // CountBlocks returns the data capacity in blocks.
 func (v Volume) CountBlocks() uint64 { return v.AreaCount * v.AreaBlocks }
@@ -126,7 +132,7 @@ func DecodeVolume(pair kv.Pair) (Volume, error) {
 		return Volume{}, err
 	}
 	if volume.CheckGeometry() != nil {
-		return Volume{}, fmt.Errorf("volume with %d areas of %d blocks: %w", volume.AreaCount, volume.AreaBlocks, ErrCorrupt)
+		return Volume{}, fmt.Errorf("volume with %d areas of %d blocks and %d extra member slots: %w", volume.AreaCount, volume.AreaBlocks, volume.ExtraSlotCount, ErrCorrupt)
 	} else if volume.MigrationRole == MigrationSource {
 		return volume, ErrRetired
 	}

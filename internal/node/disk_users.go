@@ -42,7 +42,7 @@ func checkDiskUnused(ctx context.Context, config FormatConfig, client *kv.Client
 		}
 		generation = max(generation, storedGeneration)
 	}
-	volume := meta.Volume{UUID: superblock.UUID, FormatVersion: superblock.FormatVersion}
+	volume := meta.GetSuperblockVolume(superblock)
 	if err := checkStampsIdle(ctx, device, volume); err != nil || config.AssumesFenced {
 		return err
 	} else if err := membership.CheckConverted(ctx, device, volume, 0); err != nil {

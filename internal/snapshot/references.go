@@ -96,7 +96,7 @@ func (r *References) addChunks(chunks []meta.Chunk) error {
 	for _, chunk := range chunks {
 		for _, run := range chunk.Runs {
 			area := r.volume.GetArea(run.Block)
-			if run.Block < meta.FirstDataBlock || area != r.volume.GetArea(run.GetEnd()-1) {
+			if run.Block < r.volume.GetFirstBlock(0) || area != r.volume.GetArea(run.GetEnd()-1) {
 				return fmt.Errorf("the %d blocks from %d are not within one area: %w", run.Count, run.Block, meta.ErrCorrupt)
 			} else if r.Bitmaps[area] == nil {
 				r.Bitmaps[area] = make(meta.Bitmap, r.volume.AreaBlocks/8)

@@ -70,7 +70,7 @@ func listReplicaStates(status admin.Status) (states []string) {
 
 func TestStatus(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, DiskSize: 65 << 20})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, DiskSize: 69 << 20})
 	require.NoError(t, os.Mkdir(cluster.GetMount(0, "directory"), 0o755))
 	writeFile(t, cluster.GetMount(0, "directory", "file"), make([]byte, 1<<20))
 	volume := waitForPendingWork(t, cluster)

@@ -22,16 +22,16 @@ import (
 
 func TestGrow(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 17 << 20})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 21 << 20})
 	content := testvolume.BuildContent("grown", 24<<20)
 	require.ErrorIs(t, os.WriteFile(cluster.GetMount(0, "file"), content, 0o644), syscall.ENOSPC)
 
-	require.Equal(t, admin.Growth{OldBytes: 16 << 20, NewBytes: 64 << 20}, runJSON[admin.Growth](t, cluster, "grow", "--new-size", "65MiB"))
+	require.Equal(t, admin.Growth{OldBytes: 16 << 20, NewBytes: 64 << 20}, runJSON[admin.Growth](t, cluster, "grow", "--new-size", "69MiB"))
 	writeFile(t, cluster.GetMount(0, "file"), content)
 	requireContent(t, cluster.GetMount(1, "file"), content)
 
 	// This size needs a second usage page.
-	require.NoError(t, os.Truncate(cluster.GetState().Disk, 513<<20))
+	require.NoError(t, os.Truncate(cluster.GetState().Disk, 517<<20))
 	require.Contains(t, cluster.Run("grow").RequireSuccess(t), "is now 512 MiB")
 	var usage syscall.Statfs_t
 	require.NoError(t, syscall.Statfs(cluster.GetMount(1), &usage))
@@ -75,7 +75,7 @@ func TestPopulateAndRepair(t *testing.T) {
 func TestRestore(t *testing.T) {
 	t.Parallel()
 	const fileCount, fileSize = 12, 1 << 20
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, DiskSize: 17 << 20, Store: localcluster.StoreBuiltin})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, DiskSize: 21 << 20, Store: localcluster.StoreBuiltin})
 	getName := func(generation string, index int) string { return fmt.Sprint(generation, index) }
 	writeFiles := func(generation string) {
 		for index := range fileCount {

@@ -63,7 +63,7 @@ func TestDamagedSnapshots(t *testing.T) {
 		})
 		v.runCommand("snapshot", "create", "sample").RequireSuccess(t)
 		v.runCommand("snapshot", "restore", "sample").RequireFailure(t, "grow the volume")
-		v.runCommand("grow", "--new-size", "20MiB").RequireSuccess(t)
+		v.runCommand("grow", "--new-size", "24MiB").RequireSuccess(t)
 		v.runCommand("fsck", "--repair").RequireSuccess(t)
 	})
 	runWithSample("data that a current file shares", func(t *testing.T, v sampleVolume) {

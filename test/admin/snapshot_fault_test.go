@@ -196,7 +196,7 @@ func TestSnapshotSurvivesMaintenance(t *testing.T) {
 	}
 	for name, maintain := range map[string]func(v *sampleVolume){
 		"recover": func(v *sampleVolume) { v.runCommand("recover").RequireSuccess(v.t) },
-		"grow":    func(v *sampleVolume) { v.runCommand("grow", "--new-size", "20MiB").RequireSuccess(v.t) },
+		"grow":    func(v *sampleVolume) { v.runCommand("grow", "--new-size", "24MiB").RequireSuccess(v.t) },
 		"migrate": func(v *sampleVolume) {
 			target := testvolume.Connect(v.t, testvolume.StartStore(v.t, localcluster.StoreBuiltin), v.Device.Path())
 			runMigrate(v.t, v.Volume, target).RequireSuccess(v.t)
@@ -227,7 +227,7 @@ func TestSnapshotSurvivesMaintenance(t *testing.T) {
 				inode.FirstExtentBlock, inode.Size, inode.Blocks = chunks, 2*meta.ChunkSize, meta.CountBlocks(2*meta.ChunkSize)
 			})
 			v.runCommand("fsck", "--repair").RequireFailure(v.t, "grow the volume")
-			v.runCommand("grow", "--new-size", "20MiB").RequireSuccess(v.t)
+			v.runCommand("grow", "--new-size", "24MiB").RequireSuccess(v.t)
 			repairVolume(*v, fsck.KindOverlap)
 			v.Use(func(member *headless.Node) {
 				require.NoError(v.t, member.Remove(v.t.Context(), meta.RootInode, "filler", false))

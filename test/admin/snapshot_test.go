@@ -36,7 +36,7 @@ var heldContent = testfs.GenerateBytes(1, heldFileBytes)
 
 // startSmallCluster returns a cluster whose only file is /held.
 func startSmallCluster(t *testing.T, store string) *harness.Cluster {
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: smallVolumeBytes + 1<<20, Store: store})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: smallVolumeBytes + 5<<20, Store: store})
 	writeFile(t, cluster.GetMount(0, "held"), heldContent)
 	return cluster
 }

@@ -58,7 +58,7 @@ func TestFormatRefusesAPausedNodeWithoutASlot(t *testing.T) {
 	superblock.FormatVersion = 2
 	require.NoError(t, device.WriteSuperblock(superblock))
 	runFormat().RequireFailure(t, `records nodes ["a"]`) // The slot shows the conversion.
-	require.NoError(t, device.WriteAt(disk.AllocateAligned(meta.MemberSlotsLength), meta.MemberSlotsOffset))
+	require.NoError(t, device.WriteAt(disk.AllocateAligned(meta.BaseSlotCount*disk.BlockSize), meta.MemberSlotsOffset))
 	runFormat().RequireFailure(t, "nodes of 0.4 or earlier may still use the disk")
 	runFormat("--assume-fenced").RequireSuccess(t)
 }

@@ -103,7 +103,7 @@ func compareSendfileWithRead(t *testing.T, path string) error {
 
 func TestWritesUseFreeSpaceBesideACompaction(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 32 * testfs.MiB})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 36 * testfs.MiB})
 	testfs.WriteFile(t, cluster.GetMount(0, "spare"), make([]byte, 256*testfs.KiB))
 	testfs.WriteFile(t, cluster.GetMount(0, "padding"), make([]byte, 29*testfs.MiB))
 	fillVolumeWithSharedLog(t, cluster, 20_000)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/admin/headless"
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -36,7 +37,7 @@ func BuildSparseContent() []byte {
 // CreateSample returns a volume without members that has every type of inode and stored record:
 // bitmaps, both logs on both sides of the free bound, extent blocks, uncompacted appends and an orphan.
 func CreateSample(t *testing.T, endpoints []string) *Volume {
-	v := Format(t, endpoints, meta.MinDiskSize)
+	v := Format(t, endpoints, meta.MinDiskSize+meta.ExtraSlotCount*disk.BlockSize)
 	v.Use(func(member *headless.Node) {
 		v.createSampleFiles(member)
 		v.WaitForPendingWork()

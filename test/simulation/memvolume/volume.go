@@ -38,8 +38,13 @@ func Format(t *testing.T, areaCount uint64) *Volume {
 
 // FormatWithAreaBlocks returns an empty volume with areas of areaBlocks.
 func FormatWithAreaBlocks(t *testing.T, areaCount, areaBlocks uint64) *Volume {
+	return FormatWithRecord(t, meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: areaBlocks, AreaCount: areaCount})
+}
+
+// FormatWithRecord returns an empty volume with the geometry of record.
+func FormatWithRecord(t *testing.T, record meta.Volume) *Volume {
 	v := &Volume{
-		Volume: meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: areaBlocks, AreaCount: areaCount},
+		Volume: record,
 		Store:  memstore.New(), Disk: &memdisk.Disk{}, t: t, start: time.Now().Add(-time.Second),
 	}
 	v.Store.OnInvalidRequest = func(err error) { t.Errorf("etcd would reject a transaction: %v", err) }

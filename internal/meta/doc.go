@@ -18,7 +18,8 @@
 //   - 4 to 31 | Reserved
 //   - 32 to 223 | Version 3. Member slots
 //   - 224 to 255 | Generation stamps
-//   - From 256 | area_count areas of area_blocks blocks. Area n starts at block 256 + n × area_blocks
+//   - From 256 | Version 4. extra_slot_count further member slots: 1,024 if the volume was created with version 4, and otherwise none
+//   - After those | area_count areas of area_blocks blocks. Area n starts at block 256 + extra_slot_count + n × area_blocks
 //
 // Superblock bytes | Field (little-endian):
 //
@@ -42,8 +43,8 @@
 //
 // Class | Components | Value:
 //
-//   - "V" | - | JSON: uuid, format_version, area_blocks (a multiple of 64, at most 32,768), area_count, recovery_id (replaced by each
-//     recover), recovered_incarnations (the members in the backups or the snapshot that were restored), may_have_reused_blocks (a
+//   - "V" | - | JSON: uuid, format_version, area_blocks (a multiple of 64, at most 32,768), area_count, extra_slot_count, recovery_id
+//     (replaced by each recover), recovered_incarnations (the members in the backups or the snapshot that were restored), may_have_reused_blocks (a
 //     recovery has found lost commits), restoring_snapshot (a name, during its restore). During and after a migrate: migration_role
 //     (target for an unfinished copy, source for a retired store) and disk_uuid; uuid is then a random one that both stores share
 //   - "i" | inode | Inode
@@ -285,9 +286,9 @@
 // generation mod 32: the volume UUID, the generation and the value of "N" (8 bytes each, little-endian), and the CRC32C of those 32
 // bytes. A block with another UUID or a wrong checksum is ignored.
 //
-// After its first stamp, a node writes its member slot, block 32 + incarnation mod 192: the volume UUID; the incarnation, that
+// After its first stamp, a node writes member slot number incarnation mod (192 + extra_slot_count): the volume UUID; the incarnation, that
 // generation and the length of its "M" value (8 bytes each); that value; and a CRC32C. A clean leave sets the generation to 0. A join
-// skips the ids whose slot a member has. The node then checks the stamps again, and writes no data before that.
+// skips the ids whose slot a member or a "d" key of kind 1 has, and fails if none remains. The node then checks the stamps again, and writes no data before that.
 //
 // recover fences the members whose slot has a generation above "g". It writes the recovery block: the volume UUID, the length of a
 // new random recovery_id (1 byte), that ID, and a CRC32C. It then writes the greater of "g" and the newest stamp, plus 2^32, to all 32

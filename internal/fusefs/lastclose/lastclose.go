@@ -36,33 +36,37 @@ func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) 
 	f.openerProcess, f.idsAtOpen = proc.ReadProcessID(opener), proc.ReadIDPosition()
 }
 
-// IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH.
-func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) bool {
+// IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH. The caller calls endClose before its reply.
+func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) (isLast bool, endClose func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	process := proc.ReadProcessID(closer)
 	if process == 0 {
-		return false
+		return false, func() {}
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return holder == closer || proc.HasThread(process, holder) })
-	if descriptors, err := proc.FindCallersWritableDescriptors(process, closer, f.inode); err != nil || f.isAmong(proc, closer, descriptors, true) {
+	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode)
+	if err != nil || f.isAmong(proc, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)
-		return false
+		return false, endClose
 	}
+	return !f.isOpenInOtherProcess(proc, process, closer), endClose
+}
+
+// isOpenInOtherProcess requires f.mutex, and updates f.holders.
+func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, process, closer uint32) bool {
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, holder, true) })
 	for _, descendant := range proc.ListNewDescendants(process, f.idsAtOpen) {
 		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, descendant, false) {
 			f.holders = append(f.holders, descendant)
 		}
 	}
-	if len(f.holders) > 0 {
-		return false
-	} else if process == f.openerProcess {
-		return true
+	if len(f.holders) > 0 || process == f.openerProcess {
+		return len(f.holders) > 0
 	}
 	// The thread that has opened the file may have ended before its process.
 	parent := proc.ReadParentID(closer)
-	return parent == 0 || !f.hasDescriptor(proc, parent, true)
+	return parent != 0 && f.hasDescriptor(proc, parent, true)
 }
 
 func (f *File) hasDescriptor(proc *procinfo.Reader, thread uint32, countsCloseOnExec bool) bool {

@@ -28,6 +28,12 @@ func openFile(t testing.TB, deviceOffset uint64) (*os.File, *lastclose.File) {
 	return descriptor, file
 }
 
+func isLastClose(file *lastclose.File, closer uint32) bool {
+	isLast, endClose := file.IsLastClose(procinfo.Host, closer)
+	endClose()
+	return isLast
+}
+
 func getProcessID() uint32 { return uint32(os.Getpid()) }
 
 func startChild(t *testing.T, output *os.File) *exec.Cmd {
@@ -44,40 +50,40 @@ func TestDescriptorsOfTheCloser(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	descriptor, file := openFile(t, 0)
-	require.False(t, file.IsLastClose(procinfo.Host, uint32(unix.Gettid())))
+	require.False(t, isLastClose(file, uint32(unix.Gettid())))
 	reader, err := os.Open(descriptor.Name())
 	require.NoError(t, err)
 	defer reader.Close()
 	require.NoError(t, descriptor.Close())
-	require.False(t, file.IsLastClose(procinfo.Host, 0), "an unknown closer")
-	require.True(t, file.IsLastClose(procinfo.Host, uint32(unix.Gettid())))
+	require.False(t, isLastClose(file, 0), "an unknown closer")
+	require.True(t, isLastClose(file, uint32(unix.Gettid())))
 }
 
 func TestSameInodeNumberOnAnotherDevice(t *testing.T) {
 	descriptor, file := openFile(t, 1)
 	defer descriptor.Close()
-	require.True(t, file.IsLastClose(procinfo.Host, getProcessID()))
+	require.True(t, isLastClose(file, getProcessID()))
 }
 
 func TestOpenerKeepsTheFileAfterTheCloseOfAChild(t *testing.T) {
 	descriptor, file := openFile(t, 0)
 	defer descriptor.Close()
-	require.False(t, file.IsLastClose(procinfo.Host, uint32(startChild(t, nil).Process.Pid)))
+	require.False(t, isLastClose(file, uint32(startChild(t, nil).Process.Pid)))
 }
 
 func TestChildKeepsTheFileAfterTheCloseOfItsOpener(t *testing.T) {
 	descriptor, file := openFile(t, 0)
 	holder, sibling := startChild(t, descriptor), startChild(t, nil)
 	require.NoError(t, descriptor.Close())
-	require.False(t, file.IsLastClose(procinfo.Host, getProcessID()))
-	require.False(t, file.IsLastClose(procinfo.Host, uint32(sibling.Process.Pid)))
+	require.False(t, isLastClose(file, getProcessID()))
+	require.False(t, isLastClose(file, uint32(sibling.Process.Pid)))
 	require.NoError(t, holder.Process.Kill())
 	require.Error(t, holder.Wait())
-	require.True(t, file.IsLastClose(procinfo.Host, uint32(sibling.Process.Pid)))
+	require.True(t, isLastClose(file, uint32(sibling.Process.Pid)))
 }
 
 func TestParentKeepsTheFileAfterTheEndOfItsOpener(t *testing.T) {
-	var file lastclose.File
+	file := new(lastclose.File)
 	descriptor, _ := openFile(t, 0)
 	defer descriptor.Close()
 	var status unix.Statx_t
@@ -87,7 +93,7 @@ func TestParentKeepsTheFileAfterTheEndOfItsOpener(t *testing.T) {
 	file.Open(procinfo.Host, uint32(opener.Process.Pid), device, status.Ino)
 	require.NoError(t, opener.Process.Kill())
 	require.Error(t, opener.Wait())
-	require.False(t, file.IsLastClose(procinfo.Host, uint32(startChild(t, nil).Process.Pid)))
+	require.False(t, isLastClose(file, uint32(startChild(t, nil).Process.Pid)))
 }
 
 func BenchmarkLastClose(b *testing.B) {
@@ -101,9 +107,9 @@ func BenchmarkLastClose(b *testing.B) {
 			require.NoError(b, child.Start())
 			b.Cleanup(func() { _ = child.Wait() }) // The end of the benchmark has killed it.
 			for closer := uint32(child.Process.Pid); b.Loop(); {
-				var file lastclose.File
+				file := new(lastclose.File)
 				file.Open(procinfo.Host, closer, 1, 1<<40)
-				require.True(b, file.IsLastClose(procinfo.Host, closer))
+				require.True(b, isLastClose(file, closer))
 			}
 		})
 	}

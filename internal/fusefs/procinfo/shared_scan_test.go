@@ -6,11 +6,55 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+func findOwnDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
+	descriptors, endClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), thread, inode)
+	endClose()
+	return descriptors, err
+}
+
+func TestScanWaitsOnlyForTheClosesOfThePreviousOne(t *testing.T) {
+	const descriptorCount = 10
+	contentByPath := map[string]string{}
+	for number := range descriptorCount {
+		contentByPath[fmt.Sprint("7/fdinfo/", number)] = "pos:\t0\nflags:\t01\nmnt_id:\t1\nino:\t2\n"
+	}
+	reader := createFake(t, contentByPath)
+	synctest.Test(t, func(t *testing.T) {
+		defer reader.tables.closeIdleTables()
+		startClose := func(expectedDelay time.Duration) (endClose func()) {
+			start := time.Now()
+			descriptors, endClose, err := reader.FindCallersWritableDescriptors(7, 7, 2)
+			assert.NoError(t, err)
+			assert.Len(t, descriptors, descriptorCount)
+			assert.Equal(t, expectedDelay, time.Since(start))
+			return endClose
+		}
+		startClose(0)()
+		endSlowClose := startClose(0)
+		startClose(descriptorCount * delayPerDescriptor)()
+		time.AfterFunc(delayPerDescriptor, startClose(0))
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() { time.AfterFunc(time.Second, startClose(delayPerDescriptor)) })
+		}
+		group.Wait()
+		table := reader.tables.takeTable(7)
+		assert.Equal(t, 5, table.scanCount, "the eight closes share a scan")
+		reader.tables.putTable(7, table)
+		endSlowClose()
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		assert.Empty(t, reader.scans.queues)
+	})
+}
 
 func TestSharedScansBeginAfterEachOfTheirCalls(t *testing.T) {
 	directory := t.TempDir()
@@ -23,11 +67,11 @@ func TestSharedScansBeginAfterEachOfTheirCalls(t *testing.T) {
 				if !assert.NoError(t, err) || !assert.NoError(t, unix.Fstat(descriptor, &stat)) {
 					return
 				}
-				whileOpen, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(os.Getpid()), stat.Ino)
+				whileOpen, err := findOwnDescriptors(uint32(os.Getpid()), stat.Ino)
 				assert.NoError(t, err)
 				assert.Len(t, whileOpen, 1)
 				assert.NoError(t, unix.Close(descriptor))
-				afterClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(os.Getpid()), stat.Ino)
+				afterClose, err := findOwnDescriptors(uint32(os.Getpid()), stat.Ino)
 				assert.NoError(t, err)
 				assert.Empty(t, afterClose)
 			}
@@ -52,7 +96,7 @@ func TestSharedScanIsNotUsedForAnotherDescriptorTable(t *testing.T) {
 				return
 			}
 			for range 200 {
-				found, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), uint32(unix.Gettid()), stat.Ino)
+				found, err := findOwnDescriptors(uint32(unix.Gettid()), stat.Ino)
 				if !assert.NoError(t, err) || !assert.Len(t, found, 1) {
 					return
 				}

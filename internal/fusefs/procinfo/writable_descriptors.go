@@ -19,15 +19,16 @@ type WritableDescriptor struct {
 // It may run for the FLUSH of an execve(2): unlike the links in fd/, fdinfo/ does not take the lock that the caller then holds.
 func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
 	found := descriptorsByInode{inode: nil}
-	err := r.addWritableDescriptors(thread, found)
+	_, err := r.addWritableDescriptors(thread, found)
 	return found[inode], err
 }
 
 type descriptorsByInode map[uint64][]WritableDescriptor
 
-// addWritableDescriptors adds those of the inodes that are keys of found.
-func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) error {
-	return r.scanDescriptors(thread, func(info []byte) {
+// addWritableDescriptors adds those of the inodes that are keys of found. descriptorCount includes all others.
+func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) (descriptorCount int, err error) {
+	err = r.scanDescriptors(thread, func(info []byte) {
+		descriptorCount++
 		_, inodeText, _ := bytes.Cut(info, []byte("\nino:\t"))
 		inodeText, _, _ = bytes.Cut(inodeText, []byte("\n"))
 		inode, err := strconv.ParseUint(string(inodeText), 10, 64)
@@ -39,6 +40,7 @@ func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode)
 			found[inode] = append(found[inode], WritableDescriptor{mountID, flags&unix.O_CLOEXEC != 0})
 		}
 	})
+	return descriptorCount, err
 }
 
 // ReadMountDevice returns the st_dev of a mount in the namespace of thread. It is unknown for a detached mount.

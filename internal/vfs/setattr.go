@@ -173,6 +173,9 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 		}
 	}
 	if s.data.OpenBuffer(&n.data).Record = changed; keepsPermissions {
+		if change.ModifyTime != nil { // A later write would replace that time, so none is expected.
+			n.data.GetBuffer().StartFirstWriteOut()
+		}
 		return true, nil
 	}
 	// A loss is reported to the writers, and the change is then made without their data.

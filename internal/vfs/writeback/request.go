@@ -110,6 +110,15 @@ func (b *Buffer) finishRequest(r *request) {
 	}
 }
 
+// StartFirstWriteOut starts the disk write of a small buffer that is unlikely to change again. It does nothing after an earlier disk
+// write of the buffer, so a wrong guess costs at most one.
+func (b *Buffer) StartFirstWriteOut() {
+	if b.HasWrites && len(b.chunks) <= chunksPerRequest && len(b.requests)+len(b.staged) == 0 && b.writeErr == nil {
+		b.nextRequest = nil
+		b.startRequest(b.chunks)
+	}
+}
+
 // WriteOut returns nil once every chunk is on the disk. It repeats the requests that have failed before the call.
 func (b *Buffer) WriteOut() error {
 	b.finishEndedRequests()

@@ -168,6 +168,7 @@ linters:
           allow:
             - $gostd
             - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/completeness$
             - github.com/leasefs/leasefs/internal/hook$
             - github.com/leasefs/leasefs/internal/kv$
             - github.com/leasefs/leasefs/internal/kvproto/readlease$

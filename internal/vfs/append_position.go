@@ -1,6 +1,10 @@
 package vfs
 
-import "context"
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
 
 // The kernel takes the position after an append from its own size of the file, before it sends the request. So a handle that appends
 // is subscribed like one that reads, and no other node's fsync or close of an append returns before this kernel has its size.
@@ -26,7 +30,14 @@ func (h *Handle) SubscribeForAppend(ctx context.Context, offset uint64) (isCurre
 	h.subscribe()
 	if err := s.subscriptions.SubscribeForOpen(ctx, &n.subscription); err != nil {
 		return false, err
-	} else if err := s.kernel.Refresh(ctx, &n.kernel); err != nil {
+	}
+	// The creator of a new output tests for no subscriber until it is probed. The append must recall its lock anyway.
+	if record := n.GetRecord(); record != nil && s.transactions.IsOtherMember(record.Writer) {
+		if err := n.probeWriters(ctx, s, meta.NewFile); err != nil {
+			return false, err
+		}
+	}
+	if err := s.kernel.Refresh(ctx, &n.kernel); err != nil {
 		return false, err
 	}
 	return !n.kernel.HasRefreshedToOtherSize(offset), nil

@@ -60,7 +60,7 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 	for _, limits := range []struct {
 		workerCount            int
 		maxWrites, maxCompares float64
-	}{{1, 16.1, 24}, {16, 14, 20}} {
+	}{{1, 13, 19}, {16, 11.5, 16.5}} {
 		synctest.Test(t, func(t *testing.T) {
 			v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
 			var writes, compares, rangeCompares classCounter
@@ -89,7 +89,7 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 			require.Equal(t, 1, v.CountKeys(meta.ClassInode))
 			assert.Less(t, writes.logMean(t, "writes", fileCount), limits.maxWrites)
 			assert.Less(t, compares.logMean(t, "compares", fileCount), limits.maxCompares)
-			assert.Less(t, rangeCompares.logMean(t, "range compares", fileCount), 5.5)
+			assert.Less(t, rangeCompares.logMean(t, "range compares", fileCount), 4.5)
 		})
 	}
 }

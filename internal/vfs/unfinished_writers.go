@@ -243,6 +243,7 @@ func serveWriterProbe(s *session, probe kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(probe.Key, 1))
 	defer s.fs.table.release(n)
 	_ = n.storeRelease(s.Lifetime, s) // After a failure the entry stays, as for an open file.
+	n.subscription.NoteProbe()
 	if n.storeLoss(s.Lifetime, s); !n.completeness.HasLoss() && !s.fs.config.Kernel.HasConnectionEnded() {
 		var operation kv.Operation
 		lock.PlanAcknowledgement(&operation, probe)

@@ -53,6 +53,8 @@ type notifier struct {
 	knownSubscribers atomic.Pointer[lock.Subscribers]
 	lastInline       atomic.Pointer[inlineNotifications]
 	postponement     postponement
+	// mayHaveRemoteHandle matters only under the lock of the file's creation; see new_output.go.
+	mayHaveRemoteHandle atomic.Bool
 }
 
 // inlineNotifications describes the notifications that sender has committed together with the change at revision.
@@ -90,6 +92,7 @@ func (n *File) DescribeChange(next *meta.Inode, promisesVisibility bool) txn.Cha
 	if current == nil || next.IsDirectory() {
 		return txn.Change{Inode: n.inode, EndsUnlocked: next.Writer == 0, Broadcast: selectBroadcast(current, next)}
 	}
+	n.noteReplacedVersion(current)
 	next.WasExecutable = current.MayBeRunning() && next.Mode&0o111 == 0 && next.Mode&syscall.S_IFMT == syscall.S_IFREG
 	isChanged := current.Size != next.Size || !acl.HasSamePermissions(current, next)
 	if next.AttributeVersion = current.AttributeVersion; isChanged || current.SharedAppend != next.SharedAppend {
@@ -178,9 +181,11 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 
 // commitAndDetectSubscribers needs a second commit if a change affects the kernel of another subscriber.
 func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []txn.Change) (revision txn.Revision, err error) {
-	conditionCount := operation.CountConditions()
+	conditionCount, untested := operation.CountConditions(), make([]*File, 0, 2)
 	for _, change := range changes {
-		if n := m.files.GetSubscription(change.Inode); change.AffectsKernels {
+		if n := m.files.GetSubscription(change.Inode); change.AffectsKernels && n.isUnprobedOutput() {
+			untested = append(untested, n)
+		} else if change.AffectsKernels {
 			var ownID uint64
 			if hasReader, _ := n.subscription.getState(m); hasReader {
 				ownID = m.incarnation.ID
@@ -202,6 +207,7 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	if err != nil {
 		return txn.Revision{}, err
 	}
+	mayHaveSubscribers = mayHaveSubscribers || slices.ContainsFunc(untested, func(n *File) bool { return n.notifier.mayHaveRemoteHandle.Load() })
 	for _, change := range changes {
 		if change.AffectsKernels {
 			m.files.GetSubscription(change.Inode).notifier.noteChange(change, revision, mayHaveSubscribers, operation.GetFormerHolders())

@@ -52,6 +52,16 @@ func Transfer(systemCall, descriptor uintptr, buffer []byte) (int, syscall.Errno
 	}
 }
 
+// SendWithoutWaiting makes a raw write to a socket that may be in blocking mode. It returns EAGAIN if that is full.
+func SendWithoutWaiting(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	length, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)),
+		syscall.MSG_DONTWAIT|syscall.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(length), 0
+}
+
 func (s *socket) Read(buffer []byte) (length int, err error) {
 	if stream := s.stream.Load(); stream != nil {
 		return stream.readSocket(buffer)

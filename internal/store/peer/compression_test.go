@@ -17,7 +17,7 @@ func startSender(t *testing.T) (socket net.Conn, send func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	sender, run := NewSender(t.Context(), listener.Addr().String(), nil, Hello{Purpose: PurposeLog}, func() {})
+	sender, run := NewSender(t.Context(), listener.Addr().String(), nil, Hello{Purpose: PurposeLog}, func() {}, nil)
 	go run()
 	socket, err = listener.Accept()
 	require.NoError(t, err)

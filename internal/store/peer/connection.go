@@ -2,6 +2,10 @@
 //
 // A connection starts with a Hello and then carries length-prefixed frames. Raft messages may be
 // lost, which Raft tolerates.
+//
+// Messages go from the replica that dialed to the one that accepted. Only a connection for PurposeLog carries others back: the
+// Hello of the accepting replica, and then the responses to the appends. Each message then also carries TCP's acknowledgement
+// of the previous one, which would otherwise double the packets between replicas.
 package peer
 
 import (
@@ -50,6 +54,8 @@ type Hello struct {
 	Name, PeerAddress, ClientAddress string
 	// Epoch orders the data directories that member From has had.
 	Epoch uint64
+	// ReadsResponses allows NewResponseSender. A replica of 0.5 neither sets nor uses it.
+	ReadsResponses bool `json:",omitempty"`
 }
 
 // Connection is a buffered connection between two replicas.
@@ -113,6 +119,10 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hell
 	if err != nil {
 		return nil, err
 	}
+	switchable := &switchableSocket{Conn: socket}
+	if hello.Purpose == PurposeLog {
+		socket = switchable
+	}
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // the dial has checked address
@@ -124,16 +134,19 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hell
 	connection := newConnection(ctx, socket)
 	hello.Version = protocolVersion
 	connection.isCompressing = hello.Purpose == PurposeLog
-	if err := connection.WriteJSON(hello); err != nil {
+	if err = connection.WriteJSON(hello); err == nil && hello.Purpose == PurposeLog {
+		err = switchable.switchToBlocking()
+	}
+	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
 }
 
 // Accept reads the Hello of an incoming connection. It closes socket on an error or when ctx ends.
-// socket must be a syscall.Conn. A connection for PurposeLog can only be read, without a Timeout.
+// socket must be a syscall.Conn. A connection for PurposeLog can only be read without a Timeout.
 func Accept(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (*Connection, Hello, error) {
-	accepted := &acceptedSocket{Conn: socket}
+	accepted := &switchableSocket{Conn: socket}
 	if socket = accepted; tlsConfig != nil {
 		socket = tls.Server(socket, tlsConfig)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -49,8 +48,11 @@ type Sender struct {
 }
 
 // NewSender returns a Sender and the function that connects it until ctx ends or Stop is called.
-// That function calls reportLoss after messages may have been lost.
-func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, reportLoss func()) (*Sender, func()) {
+// That function calls reportLoss after messages may have been lost. If the receiver answers hello.ReadsResponses, it passes the
+// connection and the receiver's Hello to readResponses, whose return ends the connection.
+func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, reportLoss func(),
+	readResponses func(*Connection, Hello) error,
+) (*Sender, func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	sender := &Sender{Address: address, Stop: cancel}
 	return sender, func() {
@@ -58,7 +60,7 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 		for ctx.Err() == nil {
 			connection, err := dialSocket(ctx, address, tlsConfig, hello, newSenderSocket)
 			if err == nil {
-				err = sender.useConnection(connection)
+				err = sender.useConnection(connection, readResponses)
 				_ = connection.Close() // err is the cause
 			}
 			if ctx.Err() != nil {
@@ -76,15 +78,25 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 	}
 }
 
-// useConnection returns when the connection fails. The receiver never writes.
+// NewResponseSender answers the Hello of an accepted connection, which has ReadsResponses, with own. The result sends on that
+// connection, and drops messages once it has ended.
+func NewResponseSender(connection *Connection, own Hello) (*Sender, error) {
+	own.Version = protocolVersion
+	return &Sender{connection: connection}, connection.WriteJSON(own)
+}
+
+// useConnection returns when the connection fails.
 // Without a pending read, the first vote request to a restarted replica would be lost.
-func (sender *Sender) useConnection(connection *Connection) error {
+func (sender *Sender) useConnection(connection *Connection, readResponses func(*Connection, Hello) error) error {
 	connection.Timeout = 0
 	sender.setConnection(connection)
 	defer sender.setConnection(nil)
 	sender.Flush()
-	_, err := connection.readFrame()
-	return cmp.Or(err, errors.New("the receiver has sent an unexpected frame"))
+	var receiver Hello
+	if err := connection.ReadJSON(&receiver); err != nil {
+		return err
+	}
+	return readResponses(connection, receiver)
 }
 
 func (sender *Sender) setConnection(connection *Connection) {

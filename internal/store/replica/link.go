@@ -31,7 +31,9 @@ type deferredAppends struct {
 // peerLink is the pair of connections to one peer. Appends and their responses have their own,
 // because their reader may wait for its disk, which must not delay heartbeats and votes.
 type peerLink struct {
-	control, log   *peer.Sender
+	control, log *peer.Sender
+	// responses is the other direction of the connection that has brought the peer's latest appends, or nil.
+	responses      *peer.Sender
 	unsentOutcomes []byte
 }
 
@@ -52,6 +54,8 @@ func (replica *Replica) connectPeer(id uint64, address string) {
 		sender, run := peer.NewSender(replica.ctx, address, replica.config.DialTLS, replica.buildHello(purpose, id), func() {
 			replica.hasLostConnection.Store(true)
 			replica.driveRaft(func() { replica.raw.ReportUnreachable(id) })
+		}, func(connection *peer.Connection, receiver peer.Hello) error {
+			return replica.readResponses(connection, receiver, id)
 		})
 		replica.workers.Go(run)
 		return sender
@@ -63,7 +67,9 @@ func (replica *Replica) connectPeer(id uint64, address string) {
 // caller holds mutex.
 func (replica *Replica) queueMessage(link *peerLink, message *raftpb.Message) {
 	sender := link.control
-	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp {
+	if message.GetType() == raftpb.MsgAppResp && link.responses != nil {
+		sender = link.responses
+	} else if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgAppResp {
 		sender = link.log
 	}
 	switch {

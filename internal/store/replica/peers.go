@@ -19,7 +19,7 @@ const maxMessagesPerStep = 64
 func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
 		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Epoch: replica.epoch, Name: replica.config.Name,
-		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress,
+		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress, ReadsResponses: purpose == peer.PurposeLog,
 	}
 }
 
@@ -65,7 +65,8 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 		return connection.WriteJSON(replica.buildProbeReply(hello))
 	}
 	// Messages are discarded until Raft runs, so that none is older than the recovery probes.
-	for !replica.driveRaft(func() { err = replica.registerPeer(hello) }) {
+	var own peer.Hello
+	for !replica.driveRaft(func() { own, err = replica.buildHello(hello.Purpose, hello.From), replica.registerPeer(hello) }) {
 		connection.Timeout = 0
 		if _, err := connection.ReadMessage(); err != nil || hello.Purpose == peer.PurposeSnapshot {
 			return err
@@ -77,6 +78,35 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 	if hello.Purpose == peer.PurposeSnapshot {
 		return replica.receiveSnapshot(connection)
 	}
+	if hello.Purpose != peer.PurposeLog || !hello.ReadsResponses {
+		return replica.stepMessages(connection, hello, nil)
+	}
+	responses, err := peer.NewResponseSender(connection, own)
+	if err != nil {
+		return err
+	}
+	defer replica.driveRaft(func() {
+		if link := replica.links[hello.From]; link != nil && link.responses == responses {
+			link.responses = nil
+		}
+	})
+	return replica.stepMessages(connection, hello, responses)
+}
+
+// readResponses serves the other direction of a connection to member id, with the checks of an accepted connection. Raft
+// was running when it was dialed.
+func (replica *Replica) readResponses(connection *peer.Connection, hello peer.Hello, id uint64) error {
+	if hello.Purpose != peer.PurposeLog || hello.From != id {
+		return fmt.Errorf("member %x answers with purpose %q, expected member %x and purpose %q", hello.From, hello.Purpose, id, peer.PurposeLog)
+	}
+	if err := replica.recordEpoch(hello); err != nil {
+		return err
+	}
+	return replica.stepMessages(connection, hello, nil)
+}
+
+// stepMessages returns when connection fails. responses, unless it is nil, is for the responses to its appends.
+func (replica *Replica) stepMessages(connection *peer.Connection, hello peer.Hello, responses *peer.Sender) error {
 	connection.Timeout = 0
 	var messages []*raftpb.Message
 	throttle := appendThrottle{replica: replica}
@@ -93,6 +123,9 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 		replica.driveRaftAndWork(hello.Purpose == peer.PurposeLog, func() {
 			if err = replica.checkEpoch(hello); err != nil {
 				return
+			}
+			if link := replica.links[hello.From]; link != nil && hello.Purpose == peer.PurposeLog && messages[0].GetType() == raftpb.MsgApp {
+				link.responses = responses
 			}
 			for _, message := range messages {
 				replica.stepPeerMessage(message)

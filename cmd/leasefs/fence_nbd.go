@@ -20,7 +20,7 @@ func newNBDServerCommand() *cobra.Command {
 		Use:   "nbd-server",
 		Short: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node",
 		Long: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node.\n\n" +
-			"Each node has its own port, which serves one connection at a time. Needs nbdkit.\n" +
+			"Each node has its own port, which serves one connection at a time.\n" +
 			"All ports require mutual TLS, with certificates from 'leasefs certs'.",
 		Example: "  leasefs fence nbd-server --disk /srv/disk --certificate-file /etc/leasefs/disk1.crt \\\n" +
 			"    --control-listen 10.0.0.1:10800 --export a=10.0.0.1:10801 --export b=10.0.0.1:10802",

@@ -152,7 +152,7 @@ func (a *agentProgram) runAction(ctx context.Context, nodeName, action string) e
 	command := exec.CommandContext(ctx, a.path)
 	command.Stdin = strings.NewReader(fmt.Sprintf("%saction=%s\nplug=%s\nnodename=%s\n", a.options, action, nodeName, nodeName))
 	// An abandoned agent must not act later, so it is killed with its process group, also when this process dies.
-	groupID, killGroup, err := StartProcessGroup()
+	groupID, killGroup, err := startProcessGroup()
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,9 @@ import (
 // It outlasts the signals with which a service manager asks all of a node's processes to stop.
 const groupLeaderScript = `trap '' HUP INT TERM; read line; kill -9 0`
 
-// StartProcessGroup returns a process group whose members are killed by the call of kill, and by the death of this
+// startProcessGroup returns a process group whose members are killed by the call of kill, and by the death of this
 // process. Pdeathsig reaches only a direct child, and only if that does not reset it.
-func StartProcessGroup() (groupID int, kill func(), err error) {
+func startProcessGroup() (groupID int, kill func(), err error) {
 	leader := exec.Command("/bin/sh", "-c", groupLeaderScript) //nolint:noctx // kill ends it.
 	leader.Dir, leader.SysProcAttr = "/", &syscall.SysProcAttr{Setpgid: true}
 	if _, err = leader.StdinPipe(); err == nil {

@@ -40,7 +40,7 @@ func TestMountsRecoverFromCrashOfServer(t *testing.T) {
 	first, second := volume.startNode("a", "--metrics-listen", metricsAddress), volume.startNode("b")
 	testfs.WriteFile(t, first.mount+"/saved", "saved")
 
-	// The child of an idle connection gets no request that would end it.
+	// An idle connection must not keep the disk locked.
 	requestExport(t, startNBDSession(t, volume.servers[0].exportAddresses["admin"], loadTLS(t, volume.certificatePath)))
 	volume.servers[0].process.Kill()
 	lock := testfs.OpenFile(t, volume.servers[0].diskPath, os.O_RDONLY)
@@ -152,7 +152,7 @@ func startNBDSession(t *testing.T, address string, config *tls.Config) *tls.Conn
 	return session
 }
 
-// requestExport returns once nbdkit serves session.
+// requestExport returns once the server serves session.
 func requestExport(t *testing.T, session net.Conn) {
 	sendNBDOption(t, session, nbdOptionExportName)
 	_, err := io.ReadFull(session, make([]byte, nbdExportBytes))

@@ -21,12 +21,10 @@ import (
 	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
-
-// nbdkitPath is resolved before a test puts a wrapper into PATH.
-var nbdkitPath, _ = exec.LookPath("nbdkit")
 
 // nbdServer is "leasefs fence nbd-server" with the nodes a and b.
 type nbdServer struct {
@@ -51,7 +49,7 @@ func issueCertificate(t *testing.T) string {
 	return filepath.Join(directory, "host.crt")
 }
 
-func startNBDServer(t *testing.T) nbdServer {
+func startNBDServer(t *testing.T, environment ...string) nbdServer {
 	for _, program := range []string{"nbdkit", "nbdfuse"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(err)
@@ -68,7 +66,7 @@ func startNBDServer(t *testing.T) nbdServer {
 		controlAddress:  harness.AllocateAddress(t),
 		exportAddresses: map[string]string{"a": harness.AllocateAddress(t), "b": harness.AllocateAddress(t)},
 	}
-	server.process = harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--certificate-file", server.certificatePath,
+	server.process = harness.StartProcess(t, environment, "fence", "nbd-server", "--disk", server.diskPath, "--certificate-file", server.certificatePath,
 		"--control-listen", server.controlAddress, "--export", "a="+server.exportAddresses["a"], "--export", "b="+server.exportAddresses["b"])
 	t.Cleanup(server.process.Terminate)
 	harness.WaitUntil(t, "the control port accepts connections", func() bool {
@@ -86,7 +84,7 @@ func (s nbdServer) connect(t *testing.T, nodeName string) string {
 		require.NoError(t, os.Symlink(filepath.Join(filepath.Dir(s.certificatePath), target), filepath.Join(directory, name)))
 	}
 	// nbdfuse 1.14 cannot load a certificate, so nbdkit's client is in between.
-	command := exec.Command("nbdfuse", path, "--command", nbdkitPath, "--single", "--exit-with-parent", "nbd",
+	command := exec.Command("nbdfuse", path, "--command", "nbdkit", "--single", "--exit-with-parent", "nbd",
 		"uri=nbds://"+s.exportAddresses[nodeName], "tls=require", "tls-certificates="+directory)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, command.Start())
@@ -169,21 +167,25 @@ func TestNBDFenceAndRejoinUnderLoad(t *testing.T) {
 }
 
 func TestNBDFenceDrainsRunningWrite(t *testing.T) {
-	testfs.SkipWithoutPrograms(t, "nbdkit")
-	// This wrapper logs and then delays each write that the server has admitted.
-	directory := t.TempDir()
-	logPath := filepath.Join(directory, "log")
-	script := fmt.Sprintf("#!/bin/sh\nexec %q \"$@\" --filter=log --filter=delay logfile=%q delay-write=2\n", nbdkitPath, logPath)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "nbdkit"), []byte(script), 0o700))
-	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
-
-	server := startNBDServer(t)
+	hookDirectory := t.TempDir()
+	server := startNBDServer(t, "LEASEFS_HOOK_DIR="+hookDirectory)
 	writer := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
+	hookPath := filepath.Join(hookDirectory, "all", string(hook.BeforeExportWrite))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o700))
+	testfs.WriteFile(t, hookPath, "block")
+	isHookRead, err := harness.WaitForHooks(hookDirectory, &server.process.Process, time.Minute)
+	require.NoError(t, err)
+	require.True(t, isHookRead)
+
 	var write errgroup.Group
 	write.Go(func() error { return writer.Write(0, [][]byte{[]byte("slow")}) })
 	harness.WaitUntil(t, "the write is admitted", func() bool {
-		log, err := os.ReadFile(logPath)
-		return err == nil && bytes.Contains(log, []byte(" Write "))
+		_, err := os.Stat(fmt.Sprintf("%s/%d.%s.reached", hookDirectory, server.process.PID, hook.BeforeExportWrite))
+		return err == nil
+	})
+	write.Go(func() error {
+		time.Sleep(2 * time.Second)
+		return os.Remove(hookPath)
 	})
 	serverDisk := openDisk(t, server.diskPath)
 	require.NoError(t, server.createMethod(t, "b", serverDisk).Fence(t.Context(), writer.Identity()))

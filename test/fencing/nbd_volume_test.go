@@ -46,7 +46,6 @@ type nbdVolume struct {
 }
 
 func createNBDSite(t *testing.T) nbdSite {
-	testfs.SkipWithoutPrograms(t, "nbdkit")
 	store := harness.StartCluster(t, harness.Options{Replicas: 1, StoreOnly: true})
 	directory := t.TempDir()
 	site := nbdSite{t, strings.Join(store.GetState().Endpoints, ","), issueCertificate(t), directory + "/fence_leasefs_nbd"}

@@ -35,9 +35,6 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	if _, err := exec.LookPath("nbdkit"); err != nil {
-		t.Skip(err)
-	}
 	c := &cluster{
 		t: t, directory: harness.CreateDirectory(t), hostFile: filepath.Join(t.TempDir(), "hosts"),
 		hosts: map[string][]string{}, processes: map[string][]*harness.Process{},

@@ -4,24 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/disk/nbdserver"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
-	startupPollInterval    = 2 * time.Millisecond
 	disconnectPollInterval = 20 * time.Millisecond
 	// disconnectTimeout is how long a new connection waits for the end of one that is in use. It includes a
 	// keepalive probe, which a client that has rebooted answers with a reset.
@@ -46,63 +40,47 @@ var (
 
 // stripe is this server's part of the disk.
 type stripe struct {
-	file       *os.File
+	disk       *nbdserver.Disk
 	exportName string
 	serverID   string
 	tlsConfig  *tls.Config
-	// processGroupID is the group of all nbdkit processes, which ends with the server.
-	processGroupID int
 }
 
-// export serves the disk to one node, through one nbdkit process for its connection.
-//
-// nbdkit's error filter rejects writes while blockPath exists, and its pause filter, which is stacked
-// above, drains the writes that passed that check earlier. The connection survives both, so the node
-// can rejoin without reopening the disk.
+// export serves the disk to one node, over one connection at a time. That survives a switch, so the node can
+// rejoin without reopening the disk.
 //
 // mutex is held across each switch, including its drain, so a reported state is already in effect.
 type export struct {
 	nodeName    string
 	stripe      stripe
-	blockPath   string
-	controlPath string
+	writeSwitch nbdserver.WriteSwitch
 
-	mutex   sync.Mutex
-	state   exportState
-	process *os.Process
-	// exited is closed when process has been reaped.
-	exited chan struct{}
-	// session is that of the last admitted connection, and admittedGeneration the generation of that time.
-	session            nbdclient.SessionRequest
+	mutex sync.Mutex
+	state exportState
+	// current is the last admitted connection, or nil. admittedGeneration is the generation of that time.
+	current            *client
 	admittedGeneration uint64
 }
 
-// newExport returns an export that rejects writes. It keeps its files in directory.
-func newExport(nodeName string, served stripe, directory string) (*export, error) {
-	e := &export{
-		nodeName:    nodeName,
-		stripe:      served,
-		blockPath:   filepath.Join(directory, "blocked"),
-		controlPath: filepath.Join(directory, "control"),
-		state:       exportState{Generation: rand.Uint64()},
-	}
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return nil, err
-	}
-	return e, os.WriteFile(e.blockPath, nil, 0o600)
+// client is an authenticated connection.
+type client struct {
+	socket  net.Conn
+	session nbdclient.SessionRequest
+	// ended is closed once none of its requests is running or can start. That does not need export.mutex.
+	ended chan struct{}
+}
+
+// newExport returns an export that rejects writes.
+func newExport(nodeName string, served stripe) *export {
+	return &export{nodeName: nodeName, stripe: served, state: exportState{Generation: rand.Uint64()}}
 }
 
 // serveConnections returns when listener fails or is closed.
 func (e *export) serveConnections(listener *net.TCPListener) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var handlers sync.WaitGroup
-	defer func() {
-		cancel()
-		handlers.Wait()
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.killProcess()
-	}()
+	defer handlers.Wait()
+	defer cancel()
 	for {
 		connection, err := listener.AcceptTCP()
 		if err != nil {
@@ -113,9 +91,10 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 			log.Info("NBD connection")
 			defer connection.Close()
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-			if err := e.serveConnection(ctx, connection); err != nil && ctx.Err() == nil {
+			if err := e.serveConnection(ctx, connection); err != nil && ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
 				log.Error("cannot serve the NBD connection", "error", err)
 			}
+			log.Info("NBD connection ended")
 		})
 	}
 }
@@ -125,7 +104,11 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 	if err := connection.SetKeepAliveConfig(keepAliveConfig); err != nil {
 		return err
 	}
-	session, clientFlags, err := nbdclient.AcceptTLS(connection, e.stripe.tlsConfig)
+	socket, err := nbdserver.NewSocket(connection)
+	if err != nil {
+		return err
+	}
+	session, clientFlags, err := nbdclient.AcceptTLS(socket, e.stripe.tlsConfig)
 	if err != nil {
 		return err
 	}
@@ -133,28 +116,26 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 	if err != nil {
 		return err
 	}
-	r, err := newRelay(session, clientFlags, firstOption)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	err = e.admitConnection(ctx, r, request)
-	// After any other error the client may try again.
-	if firstOption == nil && (err == nil || errors.Is(err, errExportInUse) || errors.Is(err, errSessionReplaced) || errors.Is(err, errSessionFenced)) {
+	c := &client{socket: socket, session: request, ended: make(chan struct{})}
+	defer close(c.ended)
+	err = e.admitConnection(ctx, c)
+	if firstOption == nil {
 		err = errors.Join(err, nbdclient.AnswerSessionRequest(session, err))
 	}
 	if err != nil {
 		return err
 	}
-	return r.forward()
+	description := nbdclient.ExportDescription{ServerID: e.stripe.serverID, NodeName: e.nodeName}
+	served := nbdserver.Export{Disk: e.stripe.disk, Name: e.stripe.exportName, Description: description.Encode(), WriteSwitch: &e.writeSwitch}
+	return nbdserver.NewConnection(served, socket, session, firstOption).Serve(clientFlags)
 }
 
 // admitConnection lets no other session take the disk from a node that is switched on.
-func (e *export) admitConnection(ctx context.Context, r *relay, request nbdclient.SessionRequest) error {
+func (e *export) admitConnection(ctx context.Context, c *client) error {
 	ctx, cancel := context.WithTimeout(ctx, disconnectTimeout)
 	defer cancel()
 	for {
-		if err := e.replaceConnection(r, request); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
+		if err := e.replaceConnection(c); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
 			return err
 		}
 	}
@@ -162,11 +143,14 @@ func (e *export) admitConnection(ctx context.Context, r *relay, request nbdclien
 
 // isInUse requires mutex.
 func (e *export) isInUse() bool {
+	if e.current == nil {
+		return false
+	}
 	select {
-	case <-e.exited:
+	case <-e.current.ended:
 		return false
 	default:
-		return e.process != nil && e.state.Writable
+		return e.writeSwitch.IsOn()
 	}
 }
 
@@ -177,7 +161,7 @@ func (e *export) checkAdmission(request nbdclient.SessionRequest) error {
 		return errExportInUse
 	case request.Attempt == 0:
 		return nil
-	case request.ID != e.session.ID || request.Attempt <= e.session.Attempt:
+	case e.current == nil || request.ID != e.current.session.ID || request.Attempt <= e.current.session.Attempt:
 		return errSessionReplaced
 	case !e.state.Writable && e.state.Generation != e.admittedGeneration:
 		return errSessionFenced
@@ -187,70 +171,17 @@ func (e *export) checkAdmission(request nbdclient.SessionRequest) error {
 
 // replaceConnection ends the previous connection first, and waits for its running requests. It could still deliver
 // delayed writes, which must not land after those of the new connection.
-func (e *export) replaceConnection(r *relay, request nbdclient.SessionRequest) error {
+func (e *export) replaceConnection(c *client) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if err := e.checkAdmission(request); err != nil {
+	if err := e.checkAdmission(c.session); err != nil {
 		return err
 	}
-	e.killProcess()
-	e.session, e.admittedGeneration = request, e.state.Generation
-	if err := os.RemoveAll(e.controlPath); err != nil {
-		return err
+	if e.current != nil {
+		_ = e.current.socket.Close() // It fails only if it is closed.
+		<-e.current.ended
 	}
-	// Linux reports a failed writeback once for each open file description, so a second thread could miss the error of its write.
-	command := exec.Command("nbdkit", "--single", "--threads=1", "--log=stderr",
-		"--filter=exportname", "--filter=multi-conn", "--filter=pause", "--filter=error", "--filter=fua", "file", "file=/proc/self/fd/3",
-		"multi-conn-mode=disable", "pause-control="+e.controlPath, "fuamode=force", "error=EPERM", "error-file="+e.blockPath,
-		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1", "exportname-strict=true", "exportname="+e.stripe.exportName,
-		"exportdesc=fixed:"+nbdclient.ExportDescription{ServerID: e.stripe.serverID, NodeName: e.nodeName}.Encode())
-	command.Stdin, command.Stdout, command.Stderr = r.childEnd, r.childEnd, os.Stderr
-	// The child shares the server's lock on the disk, so no new server starts while it can write.
-	command.ExtraFiles = []*os.File{e.stripe.file}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: e.stripe.processGroupID}
-	if err := command.Start(); err != nil {
-		return err
-	}
-	exited := make(chan struct{})
-	e.process, e.exited = command.Process, exited
-	go func() {
-		slog.Info("NBD connection ended", "node", e.nodeName, "error", command.Wait())
-		close(exited)
-		_ = r.client.NetConn().Close() // The relay may be blocked on a paused client.
-	}()
-	for e.drainRequests() != nil {
-		select {
-		case <-exited:
-			return nil
-		case <-time.After(startupPollInterval):
-		}
-	}
-	return nil
-}
-
-func (e *export) killProcess() {
-	if e.process != nil {
-		// Kill fails only if the process has already exited.
-		_ = e.process.Kill()
-		<-e.exited
-		e.process = nil
-	}
-}
-
-// drainRequests pauses nbdkit, which waits for its running requests, and resumes it.
-func (e *export) drainRequests() error {
-	control, err := net.Dial("unix", e.controlPath)
-	if err != nil {
-		return err
-	}
-	defer control.Close()
-	if _, err := io.WriteString(control, "pr"); err != nil {
-		return err
-	}
-	reply := make([]byte, 2)
-	if _, err := io.ReadFull(control, reply); err != nil || string(reply) != "PR" {
-		return errors.Join(fmt.Errorf("nbdkit's pause filter replied %q", reply), err)
-	}
+	e.current, e.admittedGeneration = c, e.state.Generation
 	return nil
 }
 
@@ -263,12 +194,7 @@ func (e *export) getState() (exportState, error) {
 func (e *export) disableWrites() (exportState, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if err := os.WriteFile(e.blockPath, nil, 0o600); err != nil {
-		return e.state, err
-	}
-	if e.drainRequests() != nil {
-		e.killProcess()
-	}
+	e.writeSwitch.Set(false)
 	e.state = exportState{Generation: e.state.Generation + 1}
 	slog.Info("disabled writes", "node", e.nodeName)
 	return e.state, nil
@@ -281,9 +207,7 @@ func (e *export) enableWrites(generation uint64) (exportState, error) {
 	if generation != e.state.Generation {
 		return e.state, errStaleGeneration
 	}
-	if err := os.RemoveAll(e.blockPath); err != nil {
-		return e.state, err
-	}
+	e.writeSwitch.Set(true)
 	e.state = exportState{Writable: true, Generation: generation + 1}
 	slog.Info("enabled writes", "node", e.nodeName)
 	return e.state, nil

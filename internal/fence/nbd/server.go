@@ -17,8 +17,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"time"
 
@@ -27,7 +25,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
-	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/disk/nbdserver"
 )
 
 const (
@@ -58,9 +56,6 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if err != nil {
 		return err
 	}
-	if _, err := exec.LookPath("nbdkit"); err != nil {
-		return fmt.Errorf("the NBD server needs nbdkit: %w", err)
-	}
 	disk, err := os.OpenFile(config.DiskPath, os.O_RDWR, 0)
 	if err != nil {
 		return fmt.Errorf("open disk %q: %w", config.DiskPath, errors.Unwrap(err))
@@ -69,40 +64,20 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if err := unix.Flock(int(disk.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("lock disk %q, which another NBD server may be exporting: %w", config.DiskPath, err)
 	}
-	directory, err := os.MkdirTemp("", "leasefs-nbd-")
-	if err != nil {
-		return err
-	}
-	return errors.Join(serveExports(ctx, config, tlsConfig, disk, directory), os.RemoveAll(directory))
+	served := stripe{disk: nbdserver.NewDisk(disk), exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), tlsConfig: tlsConfig}
+	defer served.disk.Close()
+	return serveExports(ctx, config, served)
 }
 
-func serveExports(ctx context.Context, config ServerConfig, tlsConfig *tls.Config, disk *os.File, directory string) error {
-	// Removing a block file would switch its node on. systemd-tmpfiles skips a locked directory.
-	directoryFile, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer directoryFile.Close()
-	if err := unix.Flock(int(directoryFile.Fd()), unix.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %q: %w", directory, err)
-	}
-	groupID, killGroup, err := fence.StartProcessGroup()
-	if err != nil {
-		return err
-	}
-	defer killGroup()
-	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), tlsConfig: tlsConfig, processGroupID: groupID}
+// serveExports returns once no request is running, so the lock on the disk outlasts all writes.
+func serveExports(ctx context.Context, config ServerConfig, served stripe) error {
 	exports := map[string]*export{}
 	for nodeName := range config.Exports {
-		e, err := newExport(nodeName, served, filepath.Join(directory, strconv.Itoa(len(exports))))
-		if err != nil {
-			return err
-		}
-		exports[nodeName] = e
+		exports[nodeName] = newExport(nodeName, served)
 	}
 	server := &http.Server{Handler: newControlHandler(exports), ReadTimeout: requestReadTimeout}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(tls.NewListener(config.Control, tlsConfig)) })
+	group.Go(func() error { return server.Serve(tls.NewListener(config.Control, served.tlsConfig)) })
 	context.AfterFunc(groupCtx, func() { _ = server.Close() })
 	for nodeName, listener := range config.Exports {
 		group.Go(func() error { return exports[nodeName].serveConnections(listener) })

@@ -2,20 +2,9 @@ package kv
 
 import "time"
 
-// congestionLatency is the latency of a read from which a client keeps one read and one ordinary commit in flight. A
-// congested leader thus gets fewer packets, which shortens all round trips; see journal/network-limits.md.
-const congestionLatency = 8 * time.Millisecond
-
-// A paced client has this many requests in flight at most, so that a slow one does not skip an interval.
-const pacedReadConcurrency, pacedLaneCount = 2, 3
-
-// Without congestion, the number of ordinary lanes is commitLatencyBudget divided by the latency of a commit, within these
-// limits. So operations rarely wait while the store has spare capacity; see journal/commit-lanes.md.
-const (
-	commitLatencyBudget  = 24 * time.Millisecond
-	minOrdinaryLaneCount = 2
-	maxOrdinaryLaneCount = 4
-)
+// The numbers of ordinary lanes. The requests of a multiplexed connection share packets, whose rate only the leader's pacing
+// limits: a client cannot tell a queue at the leader from a long or slow path. See journal/decisions/network-commit.md.
+const ordinaryLaneCount, multiplexedOrdinaryLaneCount = 2, 4
 
 // multiplexer is a Backend that may send concurrent requests on one connection.
 type multiplexer interface {
@@ -24,39 +13,24 @@ type multiplexer interface {
 	getSendInterval() time.Duration
 }
 
-func (c *Client) isPaced() bool { return c.pacer.getInterval() > 0 }
-
 func (c *Client) isMultiplexed() bool {
 	backend, isMultiplexer := c.backend.(multiplexer)
 	return isMultiplexer && backend.isMultiplexed()
 }
 
-// IsCongested reports whether the bundled store answers so slowly that a request should wait to share another.
-func (c *Client) IsCongested() bool {
-	return c.isPaced() || (c.GetTiming().ReadLatency > congestionLatency && c.isMultiplexed())
-}
+// IsCongested reports whether the leader asks for an interval between packets, so that a request should wait to share another.
+func (c *Client) IsCongested() bool { return c.pacer.getInterval() > 0 }
 
 func (c *Client) getReadConcurrency() int {
-	if !c.isMultiplexed() {
-		return readConcurrency
-	} else if c.isPaced() {
-		return pacedReadConcurrency
+	if c.isMultiplexed() {
+		return multiplexedReadConcurrency
 	}
-	return max(1, divideBudget(congestionLatency, c.GetTiming().ReadLatency, multiplexedReadConcurrency))
+	return readConcurrency
 }
 
 func (c *Client) getOrdinaryLaneCount() int {
-	if c.isPaced() {
-		return pacedLaneCount
-	} else if c.IsCongested() {
-		return 1
-	} else if !c.isMultiplexed() {
-		return minOrdinaryLaneCount
+	if c.isMultiplexed() {
+		return multiplexedOrdinaryLaneCount
 	}
-	return max(minOrdinaryLaneCount, divideBudget(commitLatencyBudget, c.GetTiming().CommitLatency, maxOrdinaryLaneCount))
-}
-
-// divideBudget returns budget/latency, up to limit.
-func divideBudget(budget, latency time.Duration, limit int) int {
-	return int(budget / max(latency, budget/time.Duration(limit)))
+	return ordinaryLaneCount
 }

@@ -21,20 +21,15 @@ func (b multiplexedBackend) getSendInterval() time.Duration { return b.sendInter
 
 func (multiplexedBackend) isMultiplexed() bool { return true }
 
-func TestSendersRetireWhenReadsSlowDown(t *testing.T) {
+func TestSendersRetireWhenTheirLimitFalls(t *testing.T) {
 	c := NewClient(multiplexedBackend{}, "")
 	for range multiplexedReadConcurrency + 3 {
 		c.reads.takeBufferOrEnqueue([]Query{Get("key")}, c.getReadConcurrency())
 	}
-	require.Equal(t, maxOrdinaryLaneCount, c.getOrdinaryLaneCount())
-	for range latencySmoothing {
-		c.holder.readLatency.addSample(20 * time.Millisecond)
+	for range multiplexedReadConcurrency - readConcurrency {
+		require.Empty(t, c.reads.takeBatchOrReturn(nil, readConcurrency))
 	}
-	require.Equal(t, 1, c.getOrdinaryLaneCount())
-	for range multiplexedReadConcurrency - 1 {
-		require.Empty(t, c.reads.takeBatchOrReturn(nil, c.getReadConcurrency()))
-	}
-	require.Len(t, c.reads.takeBatchOrReturn(nil, c.getReadConcurrency()), 3, "the last sender must take the queued reads")
+	require.Len(t, c.reads.takeBatchOrReturn(nil, readConcurrency), 3, "a remaining sender must take the queued reads")
 }
 
 type countingQueue struct{ sendCount int }
@@ -62,11 +57,12 @@ func TestSerialCallerIsExemptFromPacing(t *testing.T) {
 	require.False(t, maySendLater())
 }
 
-func TestLaneCountFallsWithTheCommitLatency(t *testing.T) {
-	for milliseconds, expected := range map[int64]int{0: 4, 6: 4, 8: 3, 9: 2, 50: 2} {
-		c := NewClient(multiplexedBackend{}, "")
-		c.holder.commitLatency.nanoseconds.Store(milliseconds * int64(time.Millisecond))
-		require.Equal(t, expected, c.getOrdinaryLaneCount(), "at %d ms", milliseconds)
-	}
-	require.Equal(t, minOrdinaryLaneCount, NewClient(nil, "").getOrdinaryLaneCount(), "without the frame protocol")
+func TestLatencyDoesNotLimitTheRequestsInFlight(t *testing.T) {
+	c := NewClient(multiplexedBackend{}, "")
+	c.holder.commitLatency.nanoseconds.Store(int64(50 * time.Millisecond))
+	c.holder.readLatency.nanoseconds.Store(int64(20 * time.Millisecond))
+	require.False(t, c.IsCongested())
+	require.Equal(t, multiplexedOrdinaryLaneCount, c.getOrdinaryLaneCount())
+	require.Equal(t, multiplexedReadConcurrency, c.getReadConcurrency())
+	require.Equal(t, ordinaryLaneCount, NewClient(nil, "").getOrdinaryLaneCount(), "without the frame protocol")
 }

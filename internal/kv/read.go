@@ -134,7 +134,7 @@ func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, err
 
 // ReadWithoutQueue is Read in a request of its own, unless the leader paces its clients.
 func (c *Client) ReadWithoutQueue(ctx context.Context, queries ...Query) (Snapshot, error) {
-	if c.isPaced() {
+	if c.IsCongested() {
 		return c.Read(ctx, queries...)
 	}
 	return c.sendQueries(ctx, queries, new([]byte))

@@ -25,7 +25,7 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
 	}
-	// A congested client of the bundled store has one commit lane, which the slow rename would occupy. One of etcd has two.
+	// The slow rename occupies one of the two commit lanes of a client of etcd.
 	c := startCluster(t, clusterOptions{nodeCount: 2, store: "etcd"})
 	a, holder, slowName := c.nodes[0], c.nodes[1], newFileName()
 	for _, name := range []string{"source", "target", "other/directory"} {

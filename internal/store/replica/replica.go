@@ -281,6 +281,7 @@ func (replica *Replica) startRaft() error {
 	replica.startWorker(replica.runCheckpointer)
 	replica.workers.Go(func() { replica.storage.LoadEntries(replica.ctx, replica.readLog) })
 	replica.startWorker(replica.runPeerChecker)
+	replica.startWorker(replica.runStealMeter)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,16 +21,28 @@ const (
 	maxFitnessAge = 500 * time.Millisecond
 )
 
+// fitness orders the replicas as successors of a leader.
+type fitness uint64
+
+const (
+	unfit fitness = iota
+	// fit means that the replica is caught up and does not stall.
+	fit
+	// uncontended means that, in addition, its virtual machine gets its CPUs when it needs them.
+	uncontended
+)
+
 // fitnessState decides whether a slow leader hands over, and to whom. Each replica measures itself. Two fields that Raft
-// does not use carry the rest: LogTerm of a heartbeat has the leader's applied index, and RejectHint of its response is 1
-// if the follower is fit to lead.
+// does not use carry the rest: LogTerm of a heartbeat has the leader's applied index, and RejectHint of its response has
+// the follower's fitness.
 type fitnessState struct {
 	slowness slowness.Meter
+	steal    slowness.StealMeter
 	lag      catchup.LagMeter
 	// demotedUntil is the boot time at which the demotionPeriod of this replica ends.
 	demotedUntil time.Duration
-	// isFit has the last report of each follower.
-	isFit map[uint64]bool
+	// reportedFitness has the last report of each follower.
+	reportedFitness map[uint64]fitness
 }
 
 // measureFitness follows countStalledTick, and requires mutex.
@@ -43,38 +56,63 @@ func (replica *Replica) measureFitness() {
 // reportFitness requires mutex.
 func (replica *Replica) reportFitness(response *raftpb.Message) {
 	if replica.slowness.IsFast() && replica.lag.IsCaughtUp() && replica.recovery == "" && wait.GetBootTime() >= replica.demotedUntil {
-		response.RejectHint = new(uint64(1))
+		if response.RejectHint = new(uint64(fit)); replica.steal.IsLow() {
+			*response.RejectHint = uint64(uncontended)
+		}
 	}
 }
 
 // recordFitness requires mutex.
 func (replica *Replica) recordFitness(response *raftpb.Message) {
-	if replica.isFit == nil {
-		replica.isFit = map[uint64]bool{}
+	if replica.reportedFitness == nil {
+		replica.reportedFitness = map[uint64]fitness{}
 	}
-	replica.isFit[response.GetFrom()] = response.GetRejectHint() == 1
+	replica.reportedFitness[response.GetFrom()] = fitness(response.GetRejectHint())
 }
 
-// isFitSuccessor requires mutex.
-func (replica *Replica) isFitSuccessor(id uint64) bool {
-	return id != replica.id && replica.isFit[id] && replica.hasAnsweredWithin(id, maxFitnessAge)
+// getSuccessorFitness requires mutex.
+func (replica *Replica) getSuccessorFitness(id uint64) fitness {
+	if id == replica.id || !replica.hasAnsweredWithin(id, maxFitnessAge) {
+		return unfit
+	}
+	return replica.reportedFitness[id]
 }
 
-// hasFitSuccessor requires mutex.
-func (replica *Replica) hasFitSuccessor() bool {
+// findBestFitness returns the highest fitness of another voter. It requires mutex.
+func (replica *Replica) findBestFitness() (best fitness) {
 	for _, member := range replica.members {
-		if !member.IsLearner && replica.isFitSuccessor(member.ID) {
-			return true
+		if !member.IsLearner {
+			best = max(best, replica.getSuccessorFitness(member.ID))
 		}
 	}
-	return false
+	return best
 }
 
-// TryDemote reports whether this replica is a slow leader beside a fit follower. The caller must then transfer the role.
+// runStealMeter feeds the machine's CPU times to the replica's StealMeter. Without them, that is neither high nor low.
+func (replica *Replica) runStealMeter() error {
+	for wait.Sleep(replica.ctx, slowness.StealWindow) == nil {
+		times, err := slowness.ReadCPUTimes()
+		if err != nil {
+			slog.Debug("cannot measure the steal time", "error", err)
+		}
+		replica.mutex.Lock()
+		if err == nil {
+			replica.steal.NoteTimes(times)
+		} else {
+			replica.steal = slowness.StealMeter{}
+		}
+		replica.mutex.Unlock()
+	}
+	return nil
+}
+
+// TryDemote reports whether this replica is a slow leader beside a faster follower. The caller must then transfer the role.
 func (replica *Replica) TryDemote() (isDemoted bool) {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
-	if isDemoted = replica.slowness.IsSlow() && replica.hasFitSuccessor() && replica.drainingTerm != replica.hardState.Term; isDemoted {
+	best := replica.findBestFitness()
+	hasFasterFollower := replica.slowness.IsSlow() && best >= fit || replica.steal.IsHigh() && best >= uncontended
+	if isDemoted = hasFasterFollower && replica.drainingTerm != replica.hardState.Term; isDemoted {
 		replica.demotedUntil = wait.GetBootTime() + demotionPeriod
 	}
 	return isDemoted

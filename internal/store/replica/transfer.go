@@ -63,11 +63,11 @@ func (replica *Replica) HasSuccessor() (hasSuccessor bool) {
 }
 
 // findSuccessor returns the voter with the latest heartbeat response among those that have minIndex, or 0.
-// If any voter is fit to lead, it returns no other.
+// It returns none whose fitness is below that of another.
 func (replica *Replica) findSuccessor(minIndex uint64) (successor uint64) {
-	needsFitness := replica.hasFitSuccessor()
+	best := replica.findBestFitness()
 	for _, member := range replica.members {
-		if needsFitness && !replica.isFitSuccessor(member.ID) {
+		if replica.getSuccessorFitness(member.ID) < best {
 			continue
 		}
 		if id := member.ID; !member.IsLearner && replica.acknowledged[id] > replica.acknowledged[successor] && replica.getMatchIndex(id) >= minIndex {

@@ -36,9 +36,6 @@ type Pacing struct {
 // GetInterval returns 0 while clients may send at once.
 func (p *Pacing) GetInterval() time.Duration { return time.Duration(p.interval.Load()) }
 
-// GetRoundTrip returns the average of the recent calls of NoteRoundTrip, which it must not overlap.
-func (p *Pacing) GetRoundTrip() time.Duration { return p.averageRoundTrip }
-
 // NoteThrottledWrite raises the interval, because a write waits for the limit on the rate of transactions.
 func (p *Pacing) NoteThrottledWrite() { p.hasThrottledWrite.Store(true) }
 

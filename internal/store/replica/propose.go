@@ -16,9 +16,6 @@ import (
 
 const (
 	maxUncommittedEntries = 8
-	// entriesPerRoundTrip leaves room in maxUncommittedEntries for the followers' writes and for jitter.
-	entriesPerRoundTrip    = 5
-	minOvertakingRoundTrip = 1500 * time.Microsecond
 	// With maxUnexecutedEntries waiting for the speculator, a further entry would only be smaller and not sooner.
 	maxUnexecutedEntries = 2
 	maxSerialResponses   = 8
@@ -134,18 +131,8 @@ func (replica *Replica) queueProposals(proposals []*Proposal) error {
 // hasPipelineRoom makes proposals that arrive during a log write share the next one. That write starts
 // when the previous one ends, and so overlaps the round trip to the followers. The caller holds mutex.
 func (replica *Replica) hasPipelineRoom() bool {
-	return (replica.stableIndex >= replica.lastEntry.Index || replica.mayOvertakeLogWrite()) &&
-		replica.lastEntry.Index < replica.hardState.Commit+maxUncommittedEntries &&
+	return replica.stableIndex >= replica.lastEntry.Index && replica.lastEntry.Index < replica.hardState.Commit+maxUncommittedEntries &&
 		(replica.claimed == nil || len(replica.unexecuted) < maxUnexecutedEntries)
-}
-
-// mayOvertakeLogWrite reports whether the followers should get the next entry while this replica still writes the last one.
-// On a long round trip, the rest of that write and the next one overlap their answer. No timer follows a refusal: the next
-// event does, which is the end of that write at the latest. The caller holds mutex.
-func (replica *Replica) mayOvertakeLogWrite() bool {
-	roundTrip := replica.Pacing.GetRoundTrip()
-	return roundTrip >= minOvertakingRoundTrip &&
-		wait.GetMonotonicTime()-replica.proposalTimes[replica.lastEntry.Index%maxUncommittedEntries] >= roundTrip/entriesPerRoundTrip
 }
 
 // flushProposals proposes one batch if the pipeline has room. The caller holds mutex.

@@ -52,7 +52,7 @@ func startConnection(t *testing.T) *testClient {
 	}()
 	t.Cleanup(func() {
 		_, _ = dialed.Close(), socket.Close()
-		<-c.served
+		t.Log("the result of Serve:", <-c.served)
 		export.Disk.Close()
 		require.NoError(t, file.Close())
 	})

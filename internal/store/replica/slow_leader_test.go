@@ -18,8 +18,8 @@ func TestContendedLeaderIsDemotedOnlyBesideAnUncontendedVoter(t *testing.T) {
 	replica.reportedFitness = map[uint64]fitness{2: fit, 3: uncontended, 4: uncontended}
 	require.False(t, replica.TryDemote(), "without steal time")
 
-	for second := range time.Duration(5) {
-		replica.steal.NoteTimes(slowness.CPUTimes{Busy: second * time.Second, Steal: second * time.Second})
+	for total := time.Duration(0); total < 5*time.Second; total += time.Second {
+		replica.steal.NoteTimes(slowness.CPUTimes{Busy: total, Steal: total})
 	}
 	require.True(t, replica.TryDemote())
 	replica.acknowledged[3] = 0

@@ -17,36 +17,34 @@ const (
 
 	areasPerOperation = 48
 	maxRunsPerStep    = 1 << 20
-	// Deletions of old files change a few bits in each of many bitmaps. The next frees wait for freeDelayPerBitmap
-	// for each bitmap that the last ones wrote, up to maxFreeDelay, so that more of them share each write.
-	freeDelayPerBitmap = time.Millisecond
-	maxFreeDelay       = 5 * time.Second
 )
 
 // merge is one pass over the space logs.
 //
-// Applying a log record takes several transactions, and a crash can leave it applied but not yet
-// deleted. Applying it again is harmless as long as no record of the other log was applied in
-// between. So every pass first finishes the frees up to the stored bound, then finishes the
-// allocations, and only then raises the bound. Every transaction requires and rewrites the merge
+// Applying an allocation record takes several transactions, and a crash can leave it applied but not yet
+// deleted. Applying it again is harmless as long as no later free was applied in between. So the free bound
+// rises only after the frees up to it and all allocations are finished. Every transaction requires and rewrites the merge
 // state, so a pass that overlaps another fails with kv.ErrConflict.
 type merge struct {
-	client           *kv.Client
-	commitOperation  func(*kv.Operation) (int64, error)
-	volume           meta.Volume
-	state            meta.MergeState
-	stateRevision    int64
-	bitmapWriteCount int
+	client          *kv.Client
+	commitOperation func(*kv.Operation) (int64, error)
+	volume          meta.Volume
+	state           meta.MergeState
+	stateRevision   int64
+	limits          sweepLimits
 	// creators are the pairs of meta.ClassSnapshotCreator.
 	creators []kv.Pair
 }
+
+// sweepLimits are maxBitmapsPerPass and maxWindowRuns, except in tests.
+type sweepLimits struct{ bitmapsPerPass, windowRuns int }
 
 // Merger merges the space logs of a volume. It is not safe for concurrent use.
 type Merger struct {
 	incarnation *membership.Incarnation
 	volume      meta.Volume
-	// nextFreeAt is the boot time before which no further frees are merged.
-	nextFreeAt time.Duration
+	limits      sweepLimits
+	sweep       freeSweep
 	// drainedBound is a revision up to which the free log is empty.
 	drainedBound int64
 	// pauseRevision created the last meta.ClassMergePause key, which was first seen at the boot time pausedAt.
@@ -57,7 +55,7 @@ type Merger struct {
 
 // NewMerger returns a Merger that commits as incarnation.
 func NewMerger(incarnation *membership.Incarnation, volume meta.Volume) *Merger {
-	return &Merger{incarnation: incarnation, volume: volume}
+	return &Merger{incarnation: incarnation, volume: volume, limits: sweepLimits{maxBitmapsPerPass, maxWindowRuns}}
 }
 
 // MergeLogs applies the space logs to the bitmaps, and makes areas claimable that are released, or revoked and not retained.
@@ -78,7 +76,7 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	safeRevision = limitFreeBound(safeRevision, snapshot.Results[3].Pairs)
 	statePair := snapshot.Results[0].GetFirst()
 	m := &merge{client: incarnation.Client, commitOperation: incarnation.Committer.Commit, volume: merger.volume, stateRevision: statePair.ModRevision}
-	m.creators = snapshot.Results[3].Pairs
+	m.creators, m.limits = snapshot.Results[3].Pairs, merger.limits
 	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
 		return err
 	}
@@ -88,15 +86,18 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 		return err
 	}
 	// While the bound cannot rise, the free log grows, and another scan would find nothing to merge.
-	hasLaterFrees := false
+	isSwept, hasLaterFrees := true, false
 	if merger.drainedBound != m.state.FreeBound || safeRevision > m.state.FreeBound {
-		if hasLaterFrees, err = m.drainLog(ctx, meta.ClassFreeLog, m.state.FreeBound); err != nil {
-			return err
+		if merger.sweep.bound != m.state.FreeBound {
+			merger.sweep = freeSweep{bound: m.state.FreeBound, startedAt: start}
 		}
-		merger.drainedBound = m.state.FreeBound
+		if isSwept, hasLaterFrees, err = m.sweepFrees(ctx, &merger.sweep); err != nil {
+			return err
+		} else if isSwept {
+			merger.drainedBound = m.state.FreeBound
+		}
 	}
-	merger.nextFreeAt = max(merger.nextFreeAt, start+min(time.Duration(m.bitmapWriteCount)*freeDelayPerBitmap, maxFreeDelay))
-	if _, err := m.drainLog(ctx, meta.ClassAllocationLog, snapshot.Revision); err != nil {
+	if err := m.drainAllocations(ctx, snapshot.Revision); err != nil {
 		return err
 	}
 	for owners := range slices.Chunk(finishedOwners, kv.MaxWidth-1) {
@@ -111,11 +112,11 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	if err := m.updateRetainedBlocks(ctx, retainedAreas, &merger.retained); err != nil {
 		return err
 	}
-	areFreesDue := hasLaterFrees && safeRevision > m.state.FreeBound && incarnation.Now()+MergeInterval >= merger.nextFreeAt
-	if !areFreesDue && !m.startsProvisionalHolds(safeRevision) {
+	areFreesDue := hasLaterFrees && safeRevision > m.state.FreeBound && incarnation.Now()+MergeInterval >= merger.sweep.getNextStart()
+	if !isSwept || (!areFreesDue && !m.startsProvisionalHolds(safeRevision)) {
 		return nil
 	}
-	m.state.FreeBound = safeRevision
+	m.state.FreeBound, m.state.FreeCursor = safeRevision, m.volume.GetFirstBlock(0)
 	return m.commit(&kv.Operation{})
 }
 
@@ -143,28 +144,25 @@ func (m *merge) commit(operation *kv.Operation) (err error) {
 	return err
 }
 
-// logStep is log records that are applied together, with each bitmap written once.
-type logStep struct {
+// allocationStep is allocation records that are applied together, with each bitmap written once.
+type allocationStep struct {
 	runsByArea map[uint64][]meta.Run
 	runCount   int
 	keys       meta.LogSpans
 }
 
-// drainLog applies and deletes the records whose revision is at most bound, and reports whether it
-// saw later ones.
-func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (hasLater bool, err error) {
-	step := logStep{runsByArea: map[uint64][]meta.Run{}}
-	for pair, err := range m.client.Scan(ctx, kv.Prefix(class.Key())) {
+// drainAllocations applies and deletes the allocation records whose revision is at most bound.
+func (m *merge) drainAllocations(ctx context.Context, bound int64) error {
+	step := allocationStep{runsByArea: map[uint64][]meta.Run{}}
+	for pair, err := range m.client.Scan(ctx, kv.Prefix(meta.ClassAllocationLog.Key())) {
 		if err != nil {
-			return false, err
-		}
-		if pair.ModRevision > bound {
-			hasLater = true
+			return err
+		} else if pair.ModRevision > bound {
 			continue
 		}
 		runs, err := m.volume.DecodeRuns(pair)
 		if err != nil {
-			return false, err
+			return err
 		}
 		for _, run := range runs {
 			area := m.volume.GetArea(run.Block)
@@ -172,35 +170,46 @@ func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (ha
 		}
 		step.keys.Add(pair.Key)
 		if step.runCount += len(runs); step.runCount >= maxRunsPerStep {
-			if err := m.applyStep(ctx, class, step); err != nil {
-				return false, err
+			if err := m.applyStep(ctx, step); err != nil {
+				return err
 			}
-			step = logStep{runsByArea: map[uint64][]meta.Run{}}
+			step = allocationStep{runsByArea: map[uint64][]meta.Run{}}
 		}
 	}
-	return hasLater, m.applyStep(ctx, class, step)
+	return m.applyStep(ctx, step)
 }
 
-func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) error {
-	writesPerArea := 1 + len(m.listProvisionalCreators())
-	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), max(areasPerOperation/writesPerArea, 1)) {
-		m.bitmapWriteCount += len(areas)
-		err := m.updateAreas(ctx, areas, func(operation *kv.Operation, area *areaRecords) {
-			m.addProvisionalHolds(operation, area)
-			for _, run := range step.runsByArea[area.index] {
-				area.bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area.index), run.Count, class == meta.ClassAllocationLog)
-			}
-			if area.bitmap.CountUsed() == 0 {
-				operation.Delete(meta.ClassAreaBitmap.Key(area.index))
-			} else {
-				operation.Put(meta.ClassAreaBitmap.Key(area.index), area.bitmap)
-			}
-		})
-		if err != nil {
+func (m *merge) applyStep(ctx context.Context, step allocationStep) error {
+	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), m.countAreasPerOperation()) {
+		if err := m.applyRuns(ctx, areas, step.runsByArea, true); err != nil {
 			return err
 		}
 	}
-	for operation := range step.keys.PlanDeletions() {
+	return m.deleteRecords(step.keys)
+}
+
+func (m *merge) countAreasPerOperation() int {
+	writesPerArea := 1 + len(m.listProvisionalCreators())
+	return max(areasPerOperation/writesPerArea, 1)
+}
+
+// applyRuns commits one transaction.
+func (m *merge) applyRuns(ctx context.Context, areas []uint64, runsByArea map[uint64][]meta.Run, isUsed bool) error {
+	return m.updateAreas(ctx, areas, func(operation *kv.Operation, area *areaRecords) {
+		m.addProvisionalHolds(operation, area)
+		for _, run := range runsByArea[area.index] {
+			area.bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area.index), run.Count, isUsed)
+		}
+		if area.bitmap.CountUsed() == 0 {
+			operation.Delete(meta.ClassAreaBitmap.Key(area.index))
+		} else {
+			operation.Put(meta.ClassAreaBitmap.Key(area.index), area.bitmap)
+		}
+	})
+}
+
+func (m *merge) deleteRecords(keys meta.LogSpans) error {
+	for operation := range keys.PlanDeletions() {
 		if err := m.commit(operation); err != nil {
 			return err
 		}

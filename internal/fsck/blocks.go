@@ -139,7 +139,7 @@ func (c *checker) readAllocationState(ctx context.Context, volume meta.Volume, p
 			runs, err := volume.DecodeRuns(pair)
 			c.checkDecoded(pair, err)
 			for _, run := range runs {
-				if area := volume.GetArea(run.Block); area >= firstArea && area < endArea {
+				if area := volume.GetArea(run.Block); area >= firstArea && area < endArea && (isUsed || !mergeState.IsMerged(run, pair.ModRevision)) {
 					if state.used.setRun(run, isUsed); state.versions[area] == 0 {
 						state.versions[area] = -1 - mergePair.ModRevision // The area has no stored bitmap.
 					}

@@ -288,6 +288,7 @@ func TestSampleVolume(t *testing.T) {
 	}
 	runWithSample("pending work is counted", testPendingWork)
 	runWithSample("leftovers of revoked members are no violation", testLeftovers)
+	runWithSample("a free before the cursor is merged", testFreeCursor)
 	runWithSample("damaged data", testDamagedData)
 	runWithSample("blocks reused during a scrub", testReuseDuringScrub)
 	runWithSample("damage in a file that keeps changing", testDamageInChangingFile)
@@ -312,6 +313,24 @@ func testPendingWork(t *testing.T, v *volume) {
 	require.NoError(t, err)
 	require.Empty(t, finalReport.Violations)
 	require.Equal(t, state.UsedBlocks, finalReport.ReferencedBlocks)
+}
+
+// The record of a free outlasts its merge until the end of the sweep, and its blocks can be in use again by then.
+func testFreeCursor(t *testing.T, v *volume) {
+	v.Use(func(*headless.Node) { v.WaitForPendingWork() })
+	record, err := meta.DecodeVolume(v.Get(meta.ClassVolume.Key()))
+	require.NoError(t, err)
+	state, err := meta.DecodeMergeState(v.Get(meta.ClassMergeState.Key()))
+	require.NoError(t, err)
+	run := v.GetInode("/medium").FirstExtentBlock[0].Runs[0]
+	state.FreeBound = v.Put(meta.ClassFreeLog.Key(1, 200), meta.EncodeRuns([]meta.Run{run}))
+	state.FreeCursor = record.GetFirstBlock(record.GetArea(run.Block) + 1)
+	v.Put(meta.ClassMergeState.Key(), state.Encode())
+	require.Empty(t, v.Check().Violations)
+
+	state.FreeCursor = record.GetFirstBlock(record.GetArea(run.Block))
+	v.Put(meta.ClassMergeState.Key(), state.Encode())
+	require.True(t, hasViolation(v.Check().Violations, fsck.KindUnallocated, "/medium"))
 }
 
 func testLeftovers(t *testing.T, v *volume) {

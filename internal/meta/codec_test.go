@@ -73,6 +73,7 @@ var binaryCodecs = map[string]codec{
 	"append":         newCodec(meta.Append{Time: 9, Chunks: sampleExtentBlock[1:]}, meta.Append.Encode, meta.DecodeAppend),
 	"directory time": newCodec(meta.DirectoryTime{ModifyTime: 1, ChangeTime: 2}, meta.DirectoryTime.Encode, decodeDirectoryTime),
 	"area owner":     newCodec(meta.AreaOwner{Incarnation: 3, Released: true}, meta.AreaOwner.Encode, meta.DecodeAreaOwner),
+	"merge cursor":   newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600, FreeCursor: 1280}, meta.MergeState.Encode, meta.DecodeMergeState),
 	"merge state":    newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600}, meta.MergeState.Encode, meta.DecodeMergeState),
 	"space log":      newCodec(sampleRuns, meta.EncodeRuns, testVolume.DecodeRuns),
 	"advisory locks": newCodec(meta.AdvisoryLocks{{Owner: 1, End: math.MaxInt64, PID: 9, IsFlock: true, HasDescriptor: true}, {Owner: 2, IsProcessOwned: true}}, meta.AdvisoryLocks.Encode, meta.DecodeAdvisoryLocks),

@@ -40,17 +40,25 @@ func DecodeAreaOwner(pair kv.Pair) (AreaOwner, error) {
 // MergeState is rewritten by every transaction that merges log records into bitmaps.
 //
 // The used blocks of a volume are its bitmaps with these log records applied in order: the frees
-// whose revision is at most FreeBound, all allocations, and the remaining frees.
+// whose revision is at most FreeBound, all allocations, and the remaining frees. A free for which IsMerged is true is skipped.
 type MergeState struct {
 	// UsedBlocks is the number of blocks that are in a bitmap or in the hold of a snapshot.
 	UsedBlocks uint64
 	// FreeBound is a revision that every read horizon has passed, and up to which all allocations
 	// are merged.
 	FreeBound int64
+	// FreeCursor is the first block of an area. The frees up to FreeBound are in the bitmaps before it, and in no other.
+	// It is 0 if any of them may be in its bitmap, but no later allocation is.
+	FreeCursor uint64
 	// HoldCount is the number of ClassSnapshotHold keys, and HeldBlocks the part of UsedBlocks that is in no bitmap.
 	HoldCount, HeldBlocks uint64
 	// RetainedBlocks is the number of free blocks in the areas of FindRetainedAreas. UsedBlocks omits them.
 	RetainedBlocks uint64
+}
+
+// IsMerged reports whether run, of a ClassFreeLog record at revision, is in the bitmaps. Its blocks may be in use again.
+func (s MergeState) IsMerged(run Run, revision int64) bool {
+	return revision <= s.FreeBound && run.Block < s.FreeCursor
 }
 
 // CountWithheldBlocks returns the blocks that no file refers to, and that still cannot be allocated.
@@ -61,12 +69,15 @@ func (s MergeState) Encode() []byte {
 	var e encoder
 	e.writeUint(s.UsedBlocks)
 	e.writeInt(s.FreeBound)
-	if s.HoldCount > 0 || s.RetainedBlocks > 0 {
+	if s.HoldCount > 0 || s.RetainedBlocks > 0 || s.FreeCursor > 0 {
 		e.writeUint(s.HoldCount)
 		e.writeUint(s.HeldBlocks)
 	}
-	if s.RetainedBlocks > 0 {
+	if s.RetainedBlocks > 0 || s.FreeCursor > 0 {
 		e.writeUint(s.RetainedBlocks)
+	}
+	if s.FreeCursor > 0 {
+		e.writeUint(s.FreeCursor)
 	}
 	return e
 }
@@ -80,12 +91,15 @@ func DecodeMergeState(pair kv.Pair) (MergeState, error) {
 	state := MergeState{UsedBlocks: d.readUint(), FreeBound: d.readInt()}
 	if len(d.data) > 0 {
 		state.HoldCount, state.HeldBlocks = d.readUint(), d.readUint()
-		if len(d.data) == 0 {
-			d.require(state.HoldCount > 0)
-		} else {
-			state.RetainedBlocks = d.readUint()
-			d.require(state.RetainedBlocks > 0)
-		}
+		d.require(state.HoldCount > 0 || len(d.data) > 0)
+	}
+	if len(d.data) > 0 {
+		state.RetainedBlocks = d.readUint()
+		d.require(state.RetainedBlocks > 0 || len(d.data) > 0)
+	}
+	if len(d.data) > 0 {
+		state.FreeCursor = d.readUint()
+		d.require(state.FreeCursor > 0)
 	}
 	if err := d.finish(); err != nil {
 		return MergeState{}, fmt.Errorf("merge state: %w", err)

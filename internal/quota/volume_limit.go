@@ -188,7 +188,7 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	exact := exactUsage{counters: counters, memberCount: max(results[0].Count, 1), orderRevision: results[3].GetFirst().ModRevision}
 	exact.unreservedBlocks = int64(volume.CountBlocks()) - counters[meta.Account{}].Blocks - held.Blocks
 	if readsFrees {
-		exact.unmergedFreeBlocks = countLoggedBlocks(volume, results[4].Pairs)
+		exact.unmergedFreeBlocks = countLoggedBlocks(volume, space, results[4].Pairs)
 	}
 	if limit.hasSnapshots { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
 		held.OrphanBlocks = exact.unmergedFreeBlocks
@@ -198,11 +198,13 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	return exact, nil
 }
 
-func countLoggedBlocks(volume meta.Volume, pairs []kv.Pair) (blockCount int64) {
+func countLoggedBlocks(volume meta.Volume, space meta.MergeState, pairs []kv.Pair) (blockCount int64) {
 	for _, pair := range pairs {
 		runs, _ := volume.DecodeRuns(pair)
 		for _, run := range runs {
-			blockCount += int64(run.Count)
+			if !space.IsMerged(run, pair.ModRevision) {
+				blockCount += int64(run.Count)
+			}
 		}
 	}
 	return blockCount

@@ -131,6 +131,7 @@ func (v *Volume) addPendingWork() {
 	for _, run := range append(reused, late...) {
 		v.Put(meta.ClassAreaOwner.Key(volume.GetArea(run.Block)), meta.AreaOwner{Incarnation: revoked}.Encode())
 	}
+	state.FreeCursor = 0
 	state.FreeBound = v.Put(meta.ClassFreeLog.Key(revoked, 102), meta.EncodeRuns(append(v.takeChunks("/early-free")[0].Runs, reused...)))
 	v.Apply(func(operation *kv.Operation) {
 		operation.Put(meta.ClassMergeState.Key(), state.Encode())

@@ -38,6 +38,8 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)
 - [After a restore, an old chunk is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
 - [A lease ends only when that helps another node](decisions/silent-members.md)
+- [Scattered frees are swept in block order](decisions/scattered-frees.md)
+- [Many nodes search for areas at different offsets](decisions/spread-claims.md)
 - [Admit a split write whole](decisions/split-write-admission.md)
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)

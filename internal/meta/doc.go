@@ -75,7 +75,8 @@
 //   - "U", "F" | incarnation, sequence | runs to the end of the value: allocation log, free log
 //   - "S" | - | uint set bits in all bitmaps, int free bound. If there are "h" keys, the first number includes held blocks, and two
 //     uints follow: the number of those keys, and the held blocks that are in no bitmap. In version 4 a third follows them unless it
-//     is 0: the free blocks of retained areas
+//     is 0: the free blocks of retained areas. A fourth, after all three, is the free cursor: the frees up to the bound are merged
+//     exactly in the areas before that block. Without it any of them may be merged, but no later allocation is
 //   - "J" | snapshot | Version 2. JSON: name, created_at, complete, inode_count, referenced_bytes, metadata_bytes, segment_count, and
 //     in version 3 partial_chunk_blocks: the blocks of its preallocated chunks that are not completely written, and
 //     recovered_incarnations: that of "V", plus the members at its revision. In version 4 live_incarnations: those with a lease at

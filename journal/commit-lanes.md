@@ -1,4 +1,4 @@
-Status: current.
+Status: superseded by [a fixed count](decisions/network-commit.md#requests-in-flight).
 
 # The number of commits in flight
 

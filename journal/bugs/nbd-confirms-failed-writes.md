@@ -5,4 +5,4 @@
 - **Cause.** nbdkit's threads share one open file description, for which Linux reports a writeback error once. One thread's `fdatasync` consumed the error of another's write.
 - **Fix.** One thread for each connection. Each nbdkit process has its own description.
 - **Test.** `TestNBDServerConfirmsNoFailedWrite`.
-- **Cost.** A node's requests to one server no longer overlap. The effect on throughput was not measured.
+- **Cost.** A node's requests to one server no longer overlapped, until each write got [its own description](../decisions/nbd-server.md).

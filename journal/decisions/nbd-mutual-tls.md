@@ -1,4 +1,4 @@
-Status: built. Closes L37.
+Status: built. Closes L37. nbdkit and the relay have since been [replaced](nbd-server.md).
 
 # Mutual TLS for the NBD server
 

@@ -63,7 +63,7 @@ The NBD server syncs every write before its reply. A write that gets no reply wa
 | Reservation | Both targets under Linux 7.3, with two mounts, one of them paused, then killed | The lock passed on after 8.0 s (SCSI) and 7.7 s (NVMe); the node rejoins |
 | Reservation | Debian's Linux 7.2 in QEMU: both targets under `multipathd` 0.9.4, with paths that fail, return or are added, and with cloned hosts | Every path is fenced and drained; clones are refused |
 | Reservation | The same with native NVMe multipath, one host | Writes continue on an added path |
-| Agent | `fence_leasefs_nbd` with nbdkit 1.32 on loopback, also under two mounts: through nbdfuse 1.14, and with three stripes | Writes are rejected and drained; the node rejoins |
+| Agent | `fence_leasefs_nbd` on loopback, also under two mounts: through nbdfuse 1.14 with the client of nbdkit 1.32, and with three stripes | Writes are rejected and drained; the node rejoins |
 | Agent | ClusterLabs `fence_ipmilan` 4.12 with a mock `ipmitool`, under two mounts | Only the victim is switched off; `ip` without `port_as_ip` is refused |
 
 Not tested: ALUA, PCIe NVMe, Fibre Channel, hardware arrays, cloud disks, the kernel's NBD client, real

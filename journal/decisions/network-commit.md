@@ -1,0 +1,77 @@
+Status: built. The handover for steal time and the fixed lane count are not yet measured on separate machines.
+
+# A commit on a network
+
+**Problem.** On 48 machines with an idle round trip of 2 ms, a commit of 0.5.0 averaged 8.6 ms. No metric said where the rest went.
+
+## Where the time goes
+
+Five histograms now divide it: `leasefs_store_commit_wait_seconds` and `read_wait` on a node, and `entry_wait`, `replication` and `heartbeat_round_trip` on the leader.
+Means in ms, one run each. The first column has four mounts and three replicas on four cores, behind a TCP proxy that delays each direction by 0.9 ms. The others are of commit 42957d4e.
+
+| | Proxy, 100 files/s | 48 machines, 1,000 files/s | 48 machines, saturated at 7,700 |
+|---|---|---|---|
+| Wait in the node before a commit | 0.44 | 1.33 | 4.87 |
+| The commit | 4.94 | 6.54 | 18.31 |
+| Of which in the leader | 2.75 | 3.66 | 9.80 |
+| Wait of an entry's first write | 0.06 | 0.53 | 1.91 |
+| Replication | 2.61 | 2.92 | 6.72 |
+| The leader's log write, beside it | 0.38 | 0.75 | 1.97 |
+| A read; its wait, if it is queued | 2.18 | 2.78; 2.53 | 7.96; 4.35 |
+
+The floor is two round trips and one log write: 4.74 ms in the first column, so the store adds 0.2. Appends were already pipelined, the leader's write already
+overlapped them, and execution is hidden. What grows under load is the round trip itself, and the waits in the node. On one machine the same floor, with wake-ups in place of
+round trips, is [0.6 ms](../store-commit-path.md#what-a-commit-costs-now); nothing here changes it.
+
+## The leader's host
+
+In that saturated run, `/proc/stat` of the replicas counted these ticks:
+
+| | Busy | Steal | Log write, ms |
+|---|---|---|---|
+| Leader | 2,062 | 1,995 | 1.97 |
+| Followers | 572; 369 | 124; 8 | 0.76; 0.48 |
+
+Its reads and its heartbeats both took 7 to 8 ms, at only 16,000 requests/s. The [handover of a slow leader](slow-machines.md) needs stalls of 50 ms, and did not start.
+A leader now also hands over after three seconds in each of which steal is a quarter of busy plus steal time, and a quarter of a core. The successor must have had at most a tenth.
+Replicas that share a machine read the same counters, so they do not hand over. A follower has less load, and may turn out no better; the demotion period of two minutes bounds the transfers.
+The steal moves: at 1,000 files/s, a minute later, a follower had the most. Only the decision has tests, because a test cannot cause steal time.
+
+## Requests in flight
+
+A node divided 8 ms by its read latency for the number of reads in flight, and 24 ms by its commit latency for [its lanes](../commit-lanes.md). From reads of 8 ms it kept one of each.
+Those rules are older than [pacing](../pacing.md), and defeated it: they held the leader near pacing's threshold of 8,000 packets/s, so the interval was 0 and 1.75 ms at the two samples, and requests waited for a whole
+earlier request instead. They also cost 1.3 and 2.5 ms on an idle cluster. A node now has 4 lanes and 16 reads, and only the leader limits its packets.
+
+Two mounts at 300 files/s behind a round trip of 8 ms, overloaded. Other programs disturbed nine of twelve alternating runs, in which disk reads took 40 ms or more in place of 9. The other three:
+
+| | Wait before a commit, ms | Queued reads/s; their wait | Packets/s to the leader | Files/s |
+|---|---|---|---|---|
+| By latency | 9.4; 8.9 | 465; 6.3 and 507; 5.4 | 251; 254 | 130; 135 |
+| Fixed | 2.6 | 23; 0.5 | 696 | 179 |
+
+Loopback is never paced, so that is the gain without the cost of the packets. If the round trip on separate machines rises by more than the waits fall, revert 31c6ae37.
+
+## Packets between replicas
+
+`ss -ti` showed more packets at the leader for replication than for all clients: 7,500 against 6,100 a second, with four mounts at 900 files/s. Each connection carried one direction, so TCP acknowledged every message by itself.
+`store bench --batch 1 --reads 0` with 48 clients behind the proxy:
+
+| Variant | The leader's packets for each entry, heartbeats included |
+|---|---|
+| A connection for each direction | 8.1; 8.0 |
+| `TCP_QUICKACK` off before each read (commit 42957d4e). Linux still acknowledges every second segment | 6.2 |
+| **Responses return on the connection of the appends** | 4.7 |
+
+The proxy does not charge for acknowledgements, so no gain in latency was measured. The dialing replica checks the other's member ID and epoch as it does for an accepted connection.
+A rolling upgrade from 0.5.0 passed, with each version leading the other.
+
+## Tried or rejected
+
+| Idea | Result |
+|---|---|
+| Send the next entry while the leader still writes the last one, five times in a round trip (commit 05c54094) | With log writes of 2.1 ms on all replicas, the entry's wait fell from 1.77 to 0.93 ms and replication rose from 6.80 to 7.40: a write took 8.17 and 8.27, with 1.8 times the entries. Two more pairs were disturbed. It could gain only where the leader's disk is the slowest |
+| Concurrent log writes on a follower | Not built. Two synced writes to these disks take 1.6 times as long as one, and recovery could no longer tell a torn write from damage |
+| No wait for any commit under a directory's lock | Not built. [With one waiter in place of two](../pacing.md#the-network-has-a-knee) it cost 17% more commits and gained nothing |
+| Suppress a node's acknowledgements by leaving a byte unread | Not built. They are a sixth of the leader's client packets, but a small congestion window would then wait 40 ms |
+| A follower confirms the commit to the node, which saves one of four hops | Not built. The leader would have to hold every read until it has applied all that a client may know, and nodes compare revisions across clients. It is the only large gain left in the protocol: at most half a round trip |

@@ -49,6 +49,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The watchdog marks a file before it fails a write](decisions/marks-before-errors.md)
 - [Unfinished outputs](decisions/unfinished-outputs.md)
 - [The packages of vfs](decisions/vfs-packages.md)
+- [The waits and keys of a small file](decisions/waits-of-a-small-file.md)
 - [A recovery or format excludes every earlier writer, or refuses](decisions/writers-beside-a-recovery.md)
 
 ## Failures and fencing

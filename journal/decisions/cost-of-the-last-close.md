@@ -1,4 +1,4 @@
-Status: open. The search for a file's other descriptors is exact, and its cost grows with the descriptors of the closing process.
+Status: open. The search for a file's other descriptors is exact and about three times cheaper than at first, but its cost still grows with the descriptors of the closing process.
 
 # The cost of recognizing a last close
 
@@ -31,3 +31,56 @@ The other costs in those runs, as medians against 0.5.0: `ls -lR` 1.08, `grep -r
 | Inspect only the lowest descriptors of a large process | Rejected. A crash just after the close of a high duplicate would leave a partial file unmarked, which trades safety for speed |
 | In a large process, take no close for the last, and wait for RELEASE | Rejected. A crash after a successful close would fail reads of a complete file, and readers would wait for the writer's node |
 | Search only at a fault | The watchdog now [sees each call after a crash](marks-before-errors.md). The search stays for the death of the machine, where a consumer would otherwise accept `(a; b) > out` cut after `a` |
+
+## Can anything replace the search?
+
+A machine can die right after any `close` has returned. The file must then be readable if that close was the last, and marked if not. So the node must know before the return.
+
+| Option | Result |
+|---|---|
+| A synchronous RELEASE on the `fuseblk` mount | Gone. Commit 26e5c67deb2e, which stable kernels have taken, makes `fuse_file_release` asynchronous there too |
+| Stop the closer with `ptrace` until the RELEASE is committed | Rejected on paper. Only the FLUSH can report an error, so each file needs a second commit, and traced programs need the search anyway |
+| Take each close for the last, and correct that if no RELEASE follows | Rejected on paper: a crash before the correction leaves a partial file unmarked |
+| `kcmp(KCMP_FILE)` for each descriptor | Rejected on paper. It needs a descriptor of the closed file, and takes the lock that `execve` holds during its FLUSH |
+| Skip a descriptor that had another file of this mount, until that file's FLUSH | Not exact. Another thread can have freed the number and not yet sent its FLUSH, and a `dup` can have reused it. With one thread, only a process that shares the table by `CLONE_FILES` can do that |
+
+## A cheaper search
+
+| Change | Why it stays exact | Gain |
+|---|---|---|
+| **The fdinfo files stay open, and each scan lists the directory and uses `pread`** | `seq_show` looks the number up at each read. The listing fails once the thread is reaped, so a reused id gets new files | `BenchmarkLastClose` with 200 descriptors: 669 to 206 µs, together with the next row |
+| **`tgkill` without a signal confirms a guessed process id, and tells processes from threads** | The kernel checks both ids | Without more descriptors: 66 to 9 µs, together with the previous row. A handle's first WRITE no longer reads `status` |
+| **All closes share their samples of the last thread id** | Samples at most 0.3 s apart show each wrap-around | A file that was open for longer no longer costs the children of every thread. That took 8% of all CPU time in an overload on 4 cores, and then 0.6% |
+| **Each close takes the cheaper of the two searches for descendants** | Both return a superset | Not timed by itself. Lineages had taken 5% of all CPU time for 1,000 outputs, beside programs that fork |
+| **Lineages are cached until their id can be reused** | A process only loses ancestors | Not timed by itself |
+| **The parent is not inspected if the opener's process closes** | It cannot have inherited the file | Not timed by itself |
+| **A scan waits for the closes of the previous one, at most 40 µs for each descriptor** | It still begins after all its requests | The third column below |
+
+48 mounts on 32 cores that other work used at the same time, with `perf record`, alternately and without an error or a wrong answer. The load was `bench publish --workers 32`, which resembles the overloaded open loop.
+The versions also differ by unrelated commits, and the CPU time is a sample of about 3 s divided by the mean rate.
+
+| | Before, cd74da4f or just after | Without the wait | With it, d4702934 | 0.5.0 |
+|---|---|---|---|---|
+| Files/s | 3,832; 2,525; 2,806 | 4,533; 4,364; 3,679 | 4,413; 3,652; 3,745 | 6,542; 5,512; 5,738 |
+| CPU time of the nodes for each file, ms | 6.1; 7.0; 5.3 | 3.6; 3.6; 3.9 | 3.1; 2.7; 2.8 | 1.7; 1.6; 1.7 |
+
+So the wait saves CPU time, but has shown no gain in the rate. In one run each at `--rate 4500`, the last three versions held the rate, with a writer p99 of 68, 46 and 32 ms. On a host with 4 to 15 cores of steal,
+the version without the wait was overloaded in three runs of three. In one run with `--workers 16`, the search still took 14% of all CPU time: 7% for reads, 3% for the listing and 3% for descendants.
+
+One process opens 1,000 files, and then writes and closes each. The second phase took 3.1; 3.4; 3.4 s before, 1.8; 2.7; 2.3 s with f8854b64, and 0.8; 1.1; 1.4 s with 0.5.0, on 4 busy cores.
+A later series beside more load gave 5.6; 6.3; 6.1, then 4.2; 4.7; 6.9 with all changes, and 3.0; 3.0; 4.5.
+
+### Wrong guesses
+
+- A kept file was estimated at 4 to 6 times cheaper. It is 3 times in a loop. Between real closes a descriptor costs about 2 µs, presumably because its page and dentry have left the CPU's caches.
+- The first benchmark scanned its own process. Each kept file lengthened the next scan, to 4.5 ms. A node now keeps no files for its own threads.
+- Remembering that an id was no process would be wrong: `fork` assigns the id before the process is visible.
+
+## Next
+
+The gains are estimates.
+
+1. Scan after the data is on the disk, or use any scan that began since the FLUSH. Closes then share a scan without waiting, perhaps two or three on a network disk. `NoteClose` must move into the publication.
+2. The children of package `childcall` are new processes, and each node of the machine reads their status. Fewer of them would save up to 2% with 48 mounts.
+3. Skip known descriptors of a process with one thread, if a shared table can be excluded. That would remove most of the quadratic cost of 1,000 outputs.
+4. The other reads of `/proc` took 3% of all CPU time with 6 mounts: the stack at a handle's first WRITE 1.2%, and the call at GETATTR 1.1%, at an open 0.4% and at a WRITE 0.2%. An open stack file would save a quarter of the first.

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -77,7 +78,7 @@ func extendRecalls(ctx context.Context, incarnation *membership.Incarnation) err
 
 // GetRecallSender returns the incarnation that last wrote the recall of an inode lock, or 0. It is a hint.
 func GetRecallSender(recall kv.Pair) uint64 {
-	sender, _ := meta.DecodeNumber(recall.Value)
+	sender, _ := meta.DecodeNumber(bytes.TrimSuffix(recall.Value, []byte(downgradeSuffix)))
 	return sender
 }
 
@@ -86,14 +87,14 @@ func (p *position) listUnrecalled(holders []uint64) []uint64 {
 }
 
 // recallHolders asks each holder once, or returns kv.ErrConflict if one is no member. A holder deletes the
-// recall only together with its lock.
+// recall only together with its lock, or with the downgrade that the recall allows.
 func (p *position) recallHolders(holders []uint64) error {
 	incarnation := p.queue.incarnation
 	for ids := range slices.Chunk(p.listUnrecalled(holders), kv.MaxWidth) {
 		var operation kv.Operation
 		for _, id := range ids {
 			operation.RequirePresent(meta.ClassMember.Key(id))
-			operation.Put(meta.ClassRecall.Key(id, p.queue.inode), meta.EncodeNumber(incarnation.ID))
+			operation.Put(meta.ClassRecall.Key(id, p.queue.inode), encodeRecall(incarnation.ID, p.KeepsContent))
 		}
 		revision, err := incarnation.Committer.Commit(&operation)
 		if err != nil {

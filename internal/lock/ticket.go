@@ -19,6 +19,8 @@ type Ticket struct {
 	WasContested bool
 	// Successor is the incarnation that was next in the queue when the ticket was issued, or 0.
 	Successor uint64
+	// KeepsContent is that of the request. Other nodes may then have content locks.
+	KeepsContent bool
 	// Record, which is nil if there is none, comes from the read at Revision that found no blocker.
 	Record   *meta.Inode
 	Revision int64
@@ -34,6 +36,8 @@ type Ticket struct {
 type TicketRequest struct {
 	// IsExclusive recalls the shared holders, and not only the exclusive one.
 	IsExclusive bool
+	// KeepsContent limits IsExclusive to a change that leaves the size and extents, and so spares content locks.
+	KeepsContent bool
 	// The wait ends with kv.ErrConflict once IsSatisfied returns true after another ticket of this node, or IsObsolete
 	// for a record that was read during the wait, which is nil if there is none. Both run on another goroutine, and must not block.
 	IsSatisfied func() bool
@@ -61,7 +65,11 @@ func (m *Manager) WaitForTicket(ctx context.Context, inode uint64, request Ticke
 // Reserve returns once this node is at the head of the inode's queue, and no other node holds a lock. Its next
 // WaitForTicket within reservationTimeout gets that position. Any number of callers share it.
 func (m *Manager) Reserve(ctx context.Context, inode uint64) error {
-	shared, err := m.runTicketWaiter(ctx, inode, &ticketWaiter{TicketRequest: TicketRequest{IsExclusive: true}, isReservation: true})
+	return m.reserve(ctx, inode, false)
+}
+
+func (m *Manager) reserve(ctx context.Context, inode uint64, keepsContent bool) error {
+	shared, err := m.runTicketWaiter(ctx, inode, &ticketWaiter{TicketRequest: TicketRequest{IsExclusive: true, KeepsContent: keepsContent}, isReservation: true})
 	if shared != nil {
 		shared.Release()
 	}

@@ -155,11 +155,13 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 // blockers has the other members that are queued ahead of a position, or that hold a lock.
 type blockers struct {
 	waiters, writers, readers []uint64
+	// lockKeys has the values that tell content locks from shared ones.
+	lockKeys []kv.Pair
 }
 
 func (p *position) readBlockers() (b blockers, _ error) {
 	q := p.queue
-	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), ListKeys(q.inode))
+	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), kv.List(meta.ClassLock.Key(q.inode)))
 	if err != nil {
 		return b, err
 	}
@@ -169,7 +171,8 @@ func (p *position) readBlockers() (b blockers, _ error) {
 		b.writers = []uint64{p.Record.Writer}
 	}
 	var waiters []kv.Pair
-	b.readers, waiters = q.splitLockKeys(snapshot.Results[1].Pairs)
+	b.lockKeys = snapshot.Results[1].Pairs
+	b.readers, waiters = q.splitLockKeys(b.lockKeys)
 	b.readers, p.Revision, p.Successor = removeElement(b.readers, q.incarnation.ID), snapshot.Revision, 0
 	if !isConcurrent(q.inode) {
 		for _, pair := range waiters {
@@ -200,13 +203,18 @@ func (p *position) tryIssueTicket(b blockers, arrivalCount uint64) (holders []ui
 	if len(q.waiters) == 0 {
 		return nil, false, true
 	}
-	if holders = b.writers; q.waiters[0].IsExclusive {
+	p.setRecallKind(q.waiters[0].KeepsContent && !isConcurrent(q.inode))
+	if holders = b.writers; p.KeepsContent {
+		holders = slices.Concat(b.writers, omitContentHolders(b.readers, b.lockKeys))
+	} else if q.waiters[0].IsExclusive {
 		holders = slices.Concat(b.writers, b.readers)
 	}
 	if len(holders)+len(b.waiters) > 0 {
 		return holders, false, false
 	}
-	if len(b.readers) == 0 {
+	if len(b.readers) > 0 && p.tryEndReservationsKeepingContent() {
+		return nil, false, true
+	} else if len(b.readers) == 0 {
 		if q.endWaits(nil, func(w *ticketWaiter) bool { return w.isReservation }); len(q.waiters) == 0 {
 			p.reservedUntil = cmp.Or(p.reservedUntil, q.incarnation.Now()+reservationTimeout)
 			return nil, false, true

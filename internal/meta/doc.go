@@ -116,7 +116,7 @@
 //     it. Without a marker byte, the inline log follows
 //   - "D" | incarnation | A tombstone: "F" from its fence, or empty from its leave, until its keys are swept and its "O", "o" and "f"
 //     work is adopted
-//   - "L" | inode, 1, incarnation | Empty: a shared lock
+//   - "L" | inode, 1, incarnation | Empty: a shared lock. In version 4, the byte 1: a lock of only the size and extents
 //   - "L" | inode, 2, incarnation, sequence | Empty: the position of a node's waiters for the inode lock
 //   - "P" | inode, incarnation | Empty: the file or directory is open
 //   - "n" | inode, incarnation | A subscription: the file is open for reading. Empty, or the uint attribute version that the node's
@@ -125,7 +125,8 @@
 //   - "+" | inode, incarnation | Empty, version 4, optional: that node has an append to commit, after which it notifies the subscribers.
 //   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is confirmed, and otherwise 1. A node deletes it if a full store
 //     refuses its "n" or "P" key
-//   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards
+//   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards.
+//     In version 4, a zero byte after that lets the holder keep a lock of the size and extents
 //   - "R" | incarnation, 0, inode, subtopic | Empty, version 2: a wake-up, which its recipient deletes. The subtopic is 0 for a queue,
 //     1 for a subscriber's acknowledgement, or the acknowledging holder of advisory locks
 //   - "R" | incarnation, inode, sending incarnation | Empty: a notification of a subscriber, which deletes it once its kernel is

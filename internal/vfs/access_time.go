@@ -89,13 +89,13 @@ func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall boo
 	} else if n.data.GetBuffer() != nil {
 		return errAccessTimeDeferred
 	}
+	t.KeepContent()
 	records, err := t.EditLocked(&n.Inode)
 	if errors.Is(err, txn.ErrNeedsTicket) && !mayRecall {
 		return errAccessTimeDeferred
 	} else if err != nil {
 		return err
 	}
-	t.KeepContent()
 	records[0].AccessTime = fs.accessTimes.GetAccessTime(n.GetNumber(), getTimesOf(records[0]))
 	return nil
 }

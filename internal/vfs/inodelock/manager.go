@@ -89,6 +89,8 @@ type File struct {
 	isContested atomic.Bool
 	// successor is the lock.Ticket.Successor from the latest exclusive lock, or 0.
 	successor atomic.Uint64
+	// latestRecall is the last one that was reported.
+	latestRecall atomic.Pointer[kv.Pair]
 	// fillMutex is held while a page fill takes the lock, and isLockingForFill is set if that is the exclusive one.
 	fillMutex        wait.Mutex
 	isLockingForFill atomic.Bool

@@ -19,7 +19,16 @@ import (
 // read-only pages. The inode's mode stays unlocked, and all reads use a view.
 
 // pageLock has the size of its file, including the appends.
-type pageLock struct{ size uint64 }
+type pageLock struct {
+	size uint64
+	// isDowngraded marks a content lock; see downgrade.go. It keeps pages, but admits no fill.
+	isDowngraded bool
+}
+
+func (n *File) admitsFillUnderPageLock() bool {
+	held := n.pageLock.Load()
+	return held != nil && !held.isDowngraded
+}
 
 // HasPageLock reports whether the node holds a page lock.
 func (n *File) HasPageLock() bool { return n.pageLock.Load() != nil }
@@ -27,10 +36,10 @@ func (n *File) HasPageLock() bool { return n.pageLock.Load() != nil }
 // lockOrTakePageLock returns with the inode's mutex held, and with a page lock or after a successful call of takeLock.
 func (m *Manager) lockOrTakePageLock(ctx context.Context, n *File, takeLock func(context.Context, *File) error) error {
 	for {
-		if n.HasPageLock() {
+		if n.admitsFillUnderPageLock() {
 			if err := m.config.Appender.WaitForPublication(ctx, n.appends); err != nil {
 				return err
-			} else if err := m.config.Cache.LockInode(ctx, n.inode); err != nil || (n.HasPageLock() && !n.handles.AllowsWritableMapping()) {
+			} else if err := m.config.Cache.LockInode(ctx, n.inode); err != nil || (n.admitsFillUnderPageLock() && !n.handles.AllowsWritableMapping()) {
 				return err
 			}
 			n.inode.Mutex.Unlock()

@@ -17,7 +17,7 @@ import (
 // ServeRecall releases the lock in the background, and acknowledges recall.
 func (m *Manager) ServeRecall(n *File, recall kv.Pair) {
 	number := n.inode.GetNumber()
-	if !n.inode.AddRecall() {
+	if n.latestRecall.Store(&recall); !n.inode.AddRecall() {
 		return
 	}
 	m.config.Table.Retain(n.inode)
@@ -28,18 +28,29 @@ func (m *Manager) ServeRecall(n *File, recall kv.Pair) {
 			hook.Pause(hook.BeforeRecall)
 			metrics.Recalls.Inc()
 			m.config.Cache.NoteRecall(n.inode)
-			m.config.Kernel.WaitForPageUse(n.kernel)
-			m.files.WaitForCriticalSection(n.inode)
-			m.config.Cache.DelayLocking(n.inode)
+			recall := *n.latestRecall.Load()
 			var acknowledgement kv.Operation
 			acknowledgement.Delete(recall.Key)
 			lock.PlanWakeUp(&acknowledgement, number, lock.GetRecallSender(recall))
-			if m.releaseWith(n, &acknowledgement) == nil { // A failure leaves the recall key, which is reported again.
+			if m.downgradeOrRelease(n, recall, &acknowledgement) == nil { // A failure leaves the recall key, which is reported again.
 				m.config.Cache.DelayLocking(n.inode)
 				go m.config.Locks.WakeSuccessors(number, lock.GetRecallSender(recall))
 			}
 		}
 	}()
+}
+
+// downgradeOrRelease also releases the lock if a full store refuses the downgrade.
+func (m *Manager) downgradeOrRelease(n *File, recall kv.Pair, acknowledgement *kv.Operation) error {
+	if lock.AllowsDowngrade(recall) {
+		if err := m.downgrade(n, recall, acknowledgement.Clone()); err == nil || errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+	m.config.Kernel.WaitForPageUse(n.kernel)
+	m.files.WaitForCriticalSection(n.inode)
+	m.config.Cache.DelayLocking(n.inode)
+	return m.releaseWith(n, acknowledgement)
 }
 
 // Release drops what the kernel and this node cache, publishes, and releases the lock.

@@ -27,6 +27,7 @@ func (ns *Namespace) Link(ctx context.Context, n *metacache.Inode, key metacache
 				return err
 			}
 		}
+		t.KeepContent()
 		records, err := t.Edit(n)
 		if err != nil {
 			return err
@@ -52,7 +53,6 @@ func (ns *Namespace) Link(ctx context.Context, n *metacache.Inode, key metacache
 			return err
 		}
 		record.Links++
-		t.KeepContent()
 		t.Bind(key, record)
 		t.Touch(key.Parent)
 		return nil

@@ -67,6 +67,9 @@ func (ns *Namespace) Remove(ctx context.Context, parent uint64, name string, isD
 			return errDryRun
 		}
 		t.Victim = bindings[0].Inode
+		if known := t.Victim.GetRecord(); known != nil && known.Links > 1 {
+			t.KeepContent()
+		}
 		records, err := t.EditBound(bindings...)
 		if err != nil {
 			return err

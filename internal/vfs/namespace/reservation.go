@@ -62,10 +62,22 @@ func (t *call) reserveScope(scope Scope) error {
 		}
 	}
 	var reservations errgroup.Group
-	for _, n := range inodes {
-		reservations.Go(func() error { return t.namespace.config.Locks.Reserve(t.Context(), n.GetNumber()) })
+	for index, n := range inodes {
+		reserve := t.namespace.config.Locks.Reserve
+		if index == 0 && scope.keepsContent(n.GetRecord()) {
+			reserve = t.namespace.config.Locks.ReserveKeepingContent
+		}
+		reservations.Go(func() error { return reserve(t.Context(), n.GetNumber()) })
 	}
 	return reservations.Wait()
+}
+
+// keepsContent reports whether the change is a link, or removes one of several names of source.
+func (s Scope) keepsContent(source *meta.Inode) bool {
+	if s.Inode != 0 {
+		return s.Target.Name != ""
+	}
+	return s.Source == s.Target && source.Links > 1
 }
 
 // publishForReservation publishes n, or the files below it. If it gets a new name, that ends the wait of WaitUntilStall.

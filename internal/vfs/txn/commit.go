@@ -10,7 +10,9 @@ import (
 
 func (t *Transaction) commit() error {
 	m := t.manager
-	if err := t.requireTouchable(); err != nil {
+	if err := t.applyContentPolicy(); err != nil {
+		return err
+	} else if err := t.requireTouchable(); err != nil {
 		return err
 	}
 	changes := t.changeBuffer[:0]

@@ -113,7 +113,7 @@ func (t *Transaction) requireUnlocked(n *metacache.Inode) (*meta.Inode, error) {
 	case mode == metacache.Exclusive:
 	case isBlocked:
 		return nil, ErrNeedsTicket
-	case mode == metacache.Shared:
+	case mode == metacache.Shared || t.isFresh: // An unlocked inode can have a content lock.
 		lock.RequireUncontended(&t.Operation, n.GetNumber(), m.incarnation.ID)
 	default:
 		lock.RequireUncontended(&t.Operation, n.GetNumber(), 0)

@@ -24,7 +24,7 @@ const satisfactionPollInterval = 100 * time.Millisecond
 // releases the transaction's other tickets, so that a dead holder of n blocks no call on their inodes.
 func (t *Transaction) waitForTicket(n *metacache.Inode) (*lock.Ticket, error) {
 	request, yieldsAt := t.TicketRequest, t.manager.incarnation.Now()+ticketHoldTimeout<<t.yieldCount
-	request.IsExclusive = true
+	request.IsExclusive, request.KeepsContent = true, t.contentPolicy == keepsContent
 	request.CheckTimeouts = func() (time.Duration, error) {
 		delay, err := t.CheckStall()
 		switch yieldDelay := yieldsAt - t.manager.incarnation.Now(); {

@@ -73,8 +73,9 @@ type Transaction struct {
 	addedNames   []metacache.NameKey
 	invalidation metacache.Invalidation
 
-	attempt int
-	tickets map[*metacache.Inode]*lock.Ticket
+	attempt       int
+	contentPolicy contentPolicy
+	tickets       map[*metacache.Inode]*lock.Ticket
 	// TicketRequest can end a wait for a ticket, which starts the next attempt.
 	TicketRequest lock.TicketRequest
 	stallPolicy   *StallPolicy

@@ -51,6 +51,8 @@ type Config struct {
 	addStripeLabels func(context.Context, *kv.Client, fence.Writer) error
 	// NoteIncarnation, unless it is nil, receives each id before it can become a member, even if its Join then fails.
 	NoteIncarnation func(id uint64)
+	// NoteAbandonedLease, unless it is nil, receives the lease of a Join that has failed but can still commit, until its revocation.
+	NoteAbandonedLease func(lease int64)
 }
 
 // Incarnation is one membership of a node, from its join until it is fenced or leaves.

@@ -108,6 +108,9 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 		return nil, fmt.Errorf("attach to the disk: %w", err)
 	}
 	if err := incarnation.register(ctx); err != nil {
+		if config.NoteAbandonedLease != nil && incarnation.leases.joinLease != 0 {
+			config.NoteAbandonedLease(incarnation.leases.joinLease)
+		}
 		return nil, errors.Join(err, incarnation.Writer.Close())
 	}
 	if incarnation.start(); config.ReadDiskBytes != nil {

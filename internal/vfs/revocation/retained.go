@@ -33,6 +33,8 @@ type Session struct {
 type Retained struct {
 	mutex        sync.Mutex
 	incarnations []uint64
+	// abandonedLeases are those of failed joins. A delayed request can make such an incarnation a member while its lease exists.
+	abandonedLeases []int64
 	// losses must be stored before that release, after which other nodes take them for those of a crash.
 	losses []lostWriter
 }
@@ -92,6 +94,28 @@ func (r *Retained) AddIncarnation(id uint64) {
 	r.incarnations = append(r.incarnations, id)
 }
 
+// AddAbandonedLease follows a failed join.
+func (r *Retained) AddAbandonedLease(lease int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.abandonedLeases = append(r.abandonedLeases, lease)
+}
+
+func (r *Retained) revokeAbandonedLeases(ctx context.Context, s Session) error {
+	r.mutex.Lock()
+	leases := slices.Clone(r.abandonedLeases)
+	r.mutex.Unlock()
+	for _, lease := range leases {
+		if err := s.Client.RevokeLease(ctx, lease); err != nil {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.abandonedLeases = slices.DeleteFunc(r.abandonedLeases, func(lease int64) bool { return slices.Contains(leases, lease) })
+	return nil
+}
+
 // HasEarlier reports whether an incarnation before that of s may still have pins.
 func (r *Retained) HasEarlier(s Session) bool { return len(r.listBefore(s)) > 0 }
 
@@ -106,6 +130,8 @@ func (r *Retained) ReleaseBefore(ctx context.Context, s Session) error {
 	earlier := r.listBefore(s)
 	if len(earlier) == 0 {
 		return nil
+	} else if err := r.revokeAbandonedLeases(ctx, s); err != nil {
+		return err
 	}
 	members, err := membership.ListMembers(ctx, s.Client)
 	if err != nil {

@@ -42,6 +42,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [A lease ends only when that helps another node](decisions/silent-members.md)
 - [Scattered frees are swept in block order](decisions/scattered-frees.md)
 - [Many nodes search for areas at different offsets](decisions/spread-claims.md)
+- [Writers share one notification after an election](decisions/shared-rounds.md)
 - [Admit a split write whole](decisions/split-write-admission.md)
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)

@@ -125,6 +125,8 @@
 //   - "+" | inode, incarnation | Empty, version 4, optional: that node has an append to commit, after which it notifies the subscribers.
 //   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is confirmed, and otherwise 1. A node deletes it if a full store
 //     refuses its "n" or "P" key
+//   - "=" | 0 or 1 | Version 4. A shared round of subscription requests rewrites the empty key 0 at its start, and at its end stores the
+//     uint revision of that in key 1. That value counts only for a change that precedes the write of key 1
 //   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards.
 //     In version 4, a zero byte after that lets the holder keep a lock of the size and extents
 //   - "R" | incarnation, 0, inode, subtopic | Empty, version 2: a wake-up, which its recipient deletes. The subtopic is 0 for a queue,
@@ -133,6 +135,8 @@
 //     current
 //   - "R" | incarnation, inode, sending incarnation, 2 | Empty, version 4: a probe of an unfinished writer, which deletes it once the
 //     inode has its losses
+//   - "R" | incarnation, 1, sending incarnation, 5 | Empty, version 4: a subscription request. Its recipient deletes it once each of its
+//     open files has an "n" key or a current kernel
 //   - "R" | incarnation, inode, sending incarnation, 3 or 4 | Empty, version 4: a broadcast of a new owner or ACL (3), or of a directory's
 //     new name (4). Its recipient deletes it once its kernel is current. The sender's own key lasts from the change until all have.
 //     That key can have the value ExclusiveBroadcast, whose commit also rewrites the topology key

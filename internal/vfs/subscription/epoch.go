@@ -51,15 +51,20 @@ func (m *Manager) advanceEpoch(ctx context.Context) (isConfirmed bool, _ error) 
 
 // notifyInEpoch is lock.Manager.NotifySubscribers, for all members unless the epoch is confirmed.
 func (m *Manager) notifyInEpoch(ctx context.Context, n *File, round lock.Round) (lock.Subscribers, error) {
-	for {
+	for round.MayShare = true; ; {
 		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), round)
-		if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
+		if errors.Is(err, lock.ErrSharedRoundDue) {
+			if round.MayShare = false; m.tryWaitForSharedRound(ctx) {
+				round.FormerHolders, round.MayDelegate = 0, false // A key from the shared round can be later than the delegates' listing.
+			}
+			continue
+		} else if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
 			return subscribers, err
 		}
 		if isConfirmed, err := m.advanceEpoch(ctx); err != nil {
 			return lock.Subscribers{}, err
 		} else if !isConfirmed {
-			round.FormerHolders = readlease.AllGroups
+			round.FormerHolders, round.MayShare = readlease.AllGroups, false
 		}
 	}
 }

@@ -12,6 +12,8 @@
 // A full etcd refuses the key, but accepts a deletion. So the opener deletes the subscription epoch, a key that each such change
 // tests. Writers then notify all members, until every read horizon has passed the start of the next epoch.
 //
+// After an election the store reports all nodes. The writers of a large cluster then share one notification; see shared_round.go.
+//
 // A new owner or ACL, and a directory's new name, are broadcast to all members; see broadcast.go.
 //
 // # Lock order
@@ -19,7 +21,7 @@
 //  1. A round of notifications, which holds no mutex while it waits for other nodes.
 //  2. The metacache.Inode.Mutex.
 //  3. subscription.mutex.
-//  4. subscriptionTimer.mutex, inodeSet.mutex, dueBroadcasts.mutex and that of a pin.File, none of which is held with another.
+//  4. subscriptionTimer.mutex, inodeSet.mutex, dueBroadcasts.mutex, sharedRounds.mutex and that of a pin.File, none of which is held with another.
 package subscription
 
 import (
@@ -66,6 +68,7 @@ type Manager struct {
 	startedAt     time.Duration
 	leasedReaders subscriptionTimer
 	broadcasts    dueBroadcasts
+	sharedRounds  sharedRounds
 }
 
 // NewManager follows kv.Client.SetMember.

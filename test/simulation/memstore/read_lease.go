@@ -10,6 +10,9 @@ import (
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
+// ForgetReadLeases makes the store report all members as former holders, as a new leader does until the read horizons have advanced.
+func (s *Store) ForgetReadLeases() { s.historyTerm.Add(1) }
+
 // serveTxn is Txn for encoded messages, with the read leases of the bundled store.
 func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	var parser wire.Parser
@@ -30,7 +33,7 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 		defer s.readLeases.EndWrite(&keys)
 		delay = s.readLeases.BeginWrite(0, operation.Holder, &keys)
 	}
-	mark, report := s.readLeases.GetMark(), s.readLeases.StartHolderReport(0, operation)
+	mark, report := s.readLeases.GetMark(), s.readLeases.StartHolderReport(s.historyTerm.Load(), operation)
 	time.Sleep(delay)
 	response, err := s.Txn(request)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,6 +34,8 @@ type Store struct {
 	OnInvalidRequest func(error)
 
 	readLeases *readlease.Table
+	// historyTerm counts the calls of ForgetReadLeases.
+	historyTerm atomic.Uint64
 
 	mutex    sync.Mutex
 	revision int64

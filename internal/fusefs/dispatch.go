@@ -111,7 +111,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpMakeDirectory:
 		return o.Mkdir(cancel, getArguments[fuse.MkdirIn](e), e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpUnlink:
-		return o.unlinkOutsideDirectoryLock(cancel, e.claim, header, e.takeName())
+		return o.Unlink(cancel, header, e.takeName())
 	case transport.OpRemoveDirectory:
 		return o.Rmdir(cancel, e.claim, header, e.takeName())
 	case transport.OpRename:

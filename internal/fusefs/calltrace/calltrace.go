@@ -33,8 +33,6 @@ const (
 	Restart
 	// Fail gives the call EIO.
 	Fail
-	// Repeat repeats the call, whatever its result.
-	Repeat
 )
 
 var (
@@ -122,7 +120,7 @@ func runStop(call Call, decide func(context.Context) Action) error {
 	switch action, waitErr := waitForAction(thread, decide); {
 	case waitErr != nil:
 		return waitErr
-	case action == Repeat, action == Restart && (result == -int64(unix.EINTR) || result == -int64(unix.EBUSY)):
+	case action == Restart && (result == -int64(unix.EINTR) || result == -int64(unix.EBUSY)):
 		err = restartCall(call)
 	case action != Fail:
 		err = writeResult(thread, result)

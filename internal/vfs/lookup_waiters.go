@@ -1,6 +1,0 @@
-package vfs
-
-// HasLookupWaiters is metacache.Table.HasLookupWaiters.
-func (fs *FileSystem) HasLookupWaiters(directory uint64) bool {
-	return fs.table.HasLookupWaiters(directory)
-}

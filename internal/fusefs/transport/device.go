@@ -150,7 +150,7 @@ func (d *Device) Serve(handler Handler) (err error) {
 		d.workers.log.shared = new(RequestLog)
 	}
 	d.forwardSyncs(handler)
-	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
+	d.detector.load = cpuLoad{countRunnable: procinfo.Host.CountRunnableThreads, readIdleTime: procinfo.Host.ReadIdleTime}
 	d.closing.Lock()
 	if !d.isStopped() {
 		d.descriptor.Use(func(number uintptr) {

@@ -70,7 +70,7 @@ func TestSeriesIsSuspendedWhileTheMachineIsOverloaded(t *testing.T) {
 	require.Positive(t, procinfo.Host.CountRunnableThreads(), "the reading thread is runnable")
 	synctest.Test(t, func(t *testing.T) {
 		var runnableCount int
-		detector := serialDetector{load: cpuLoad{countRunnable: func() int { return runnableCount }}}
+		detector := serialDetector{load: cpuLoad{countRunnable: func() int { return runnableCount }, readIdleTime: func() time.Duration { return 0 }}}
 		for _, excess := range []int{0, 1, 0} {
 			runnableCount = runtime.NumCPU() + excess
 			time.Sleep(cpuLoadInterval)
@@ -80,4 +80,15 @@ func TestSeriesIsSuspendedWhileTheMachineIsOverloaded(t *testing.T) {
 			require.Equal(t, excess == 0, detector.yield())
 		}
 	})
+}
+
+func TestRunnableThreadsOnOtherCPUsAreNoOverload(t *testing.T) {
+	var idleTime time.Duration
+	load := cpuLoad{countRunnable: func() int { return runtime.NumCPU() + 1 }, readIdleTime: func() time.Duration { return idleTime }}
+	now := time.Second
+	require.True(t, load.isOverloaded(now), "the first sample has no interval")
+	for _, addedIdleTime := range []time.Duration{cpuLoadInterval, cpuLoadInterval / 4, 2 * cpuLoadInterval} {
+		now, idleTime = now+cpuLoadInterval, idleTime+addedIdleTime
+		require.Equal(t, addedIdleTime < cpuLoadInterval, load.isOverloaded(now), "idle time %v", addedIdleTime)
+	}
 }

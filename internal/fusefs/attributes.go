@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -20,6 +21,9 @@ import (
 
 // inodeCapacity is what statfs reports for inodes, which take no space on the disk.
 const inodeCapacity = 1 << 40
+
+// minLatencyForStackRead is about twice the time that reading a kernel stack takes.
+const minLatencyForStackRead = 200 * time.Microsecond
 
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if err := o.retries.WaitForLocks(interruption(cancel), in.Pid); err != nil {
@@ -66,7 +70,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		call, isKnown := o.server.proc.ReadCall(interruption(cancel), in.Pid)
 		mayBeRename = !isKnown || call.IsRename()
 		hasWaited = isKnown && o.prefetchNames(interruption(cancel), call, inode)
-		return !isKnown || !call.WalksPathWithoutTimes()
+		return !isKnown || !call.WalksPath() || (call.IsStat() && !o.isPermissionCheck(in.Pid))
 	})
 	if hasWaited && attributes.MayHaveOldTimes {
 		// This reply can make the kernel ignore a concurrent one, so its mode and owner must not be a round trip old.
@@ -101,6 +105,12 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		err = o.addUnreadableByte(interruption(cancel), &in.InHeader, &attributes, out)
 	}
 	return toStatus(err)
+}
+
+// isPermissionCheck reports whether the GETATTR of a stat by thread is known to be for an ancestor. The call has the same arguments at each
+// component, but not the same kernel stack. It reports false while the store answers faster than /proc.
+func (o *operations) isPermissionCheck(thread uint32) bool {
+	return (o.fs.GetReadLatency() > minLatencyForStackRead || hook.IsSet(hook.AlwaysReadStatStack)) && o.server.proc.IsCheckingPermission(thread)
 }
 
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

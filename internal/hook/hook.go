@@ -50,6 +50,9 @@ const (
 // treat every directory as quiet.
 const LockChildrenEagerly Name = "lock-children-eagerly"
 
+// AlwaysReadStatStack makes a node read the kernel stack of a stat at any latency of the store.
+const AlwaysReadStatStack Name = "always-read-stat-stack"
+
 // Switches that remove a safety mechanism, to show that a test detects its absence.
 const (
 	SkipFence                  Name = "skip-fence"

@@ -2,10 +2,14 @@ package vfs
 
 import (
 	"context"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
+
+// GetReadLatency returns the recent latency of a store read, on which no answer may depend.
+func (fs *FileSystem) GetReadLatency() time.Duration { return fs.client.GetTiming().ReadLatency }
 
 // getAttributesWithTimes is getAttributesWithStores with the current times of a directory. If those cost a store
 // read, it first asks needsTimes, unless that is nil. The result has a Lease only if its times stay current.

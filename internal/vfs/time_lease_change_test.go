@@ -124,3 +124,25 @@ func TestPartitionedCreatorOfADirectoryDeniesNoLaterName(t *testing.T) {
 		require.NotErrorIs(t, err, syscall.ENOENT)
 	})
 }
+
+func TestPermissionChecksRestoreLeasedTimesAfterAnOwnChange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		creator, other := startNode(t, v, nil), startNode(t, v, nil)
+		directory := makeEntry(t, creator, meta.RootInode, "directory", syscall.S_IFDIR)
+		makeEntry(t, creator, directory, "file", syscall.S_IFREG)
+		var attributes vfs.Attributes
+		var hasHadOldTimes bool
+		for range 32 {
+			var err error
+			attributes, err = creator.GetNeededAttributes(t.Context(), directory, func() bool { return false })
+			require.NoError(t, err)
+			hasHadOldTimes = hasHadOldTimes || attributes.MayHaveOldTimes
+			time.Sleep(time.Millisecond)
+		}
+		require.True(t, hasHadOldTimes)
+		require.False(t, attributes.MayHaveOldTimes)
+		require.Equal(t, getModifyTime(t, other, directory), attributes.ModifyTime)
+	})
+}

@@ -38,13 +38,18 @@ func (c Call) GetPath(index int) (path PathArgument, exists bool) {
 	return path, true
 }
 
-// getPathEffect returns mayReturnTimes for a call that is not in pathCalls, or that may act on a descriptor.
-func (c Call) getPathEffect() pathEffect {
+// WalksPath is false for a call that is not in pathCalls, or that may act on a descriptor.
+func (c Call) WalksPath() bool {
 	layout, isListed := pathCalls[c.Number]
-	if !isListed || c.Arguments[layout.paths[0].index] == 0 || (layout.flagsIndex != 0 && c.Arguments[layout.flagsIndex]&unix.AT_EMPTY_PATH != 0) {
+	return isListed && c.Arguments[layout.paths[0].index] != 0 && (layout.flagsIndex == 0 || c.Arguments[layout.flagsIndex]&unix.AT_EMPTY_PATH == 0)
+}
+
+// getPathEffect returns mayReturnTimes unless WalksPath is true.
+func (c Call) getPathEffect() pathEffect {
+	if !c.WalksPath() {
 		return mayReturnTimes
 	}
-	return layout.effect
+	return pathCalls[c.Number].effect
 }
 
 // WalksPathWithoutTimes reports whether the call is on the allow list of those that resolve a path and return no

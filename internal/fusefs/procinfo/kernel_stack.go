@@ -14,3 +14,9 @@ func (r *Reader) IsRevalidating(ctx context.Context, thread uint32) bool {
 	stack, _ := r.readThreadFile(thread, "stack")
 	return strings.Contains(stack, " fuse_dentry_revalidate+")
 }
+
+// IsCheckingPermission reports whether thread is known to wait for the GETATTR of a permission check, whose times no program sees.
+func (r *Reader) IsCheckingPermission(thread uint32) bool {
+	frames, _ := r.readBlockedStack(thread)
+	return hasFrame(frames, "fuse_permission")
+}

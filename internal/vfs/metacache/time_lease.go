@@ -96,6 +96,8 @@ type idleDirectoryDetector struct {
 	// probedRevision is the DirectoryTimeVersion.Revision that the probe at probedAt found, or 0.
 	probedAt, probedRevision atomic.Int64
 	isProbing                atomic.Bool
+	// countedTouch is Inode.lastTouch when useCount last was a multiple of usesBeforeProbe.
+	countedTouch atomic.Int64
 }
 
 func (d *idleDirectoryDetector) getPeriod() time.Duration {
@@ -113,6 +115,13 @@ func (c *Cache) CountUnleasedUse(directory *Inode) {
 		return
 	} else if now := c.incarnation.Now(); useCount%heavyUseCount == 0 && now-time.Duration(d.countedAt.Swap(int64(now))) < quietAge {
 		d.doublingCount.Store(0)
+	}
+	// After this node's own change, a lease that it still holds needs only one read.
+	if lastTouch := directory.lastTouch.Load(); d.countedTouch.Swap(lastTouch) == lastTouch {
+		if lease := c.FindTimeLease(directory.number); lease != nil && c.incarnation.Now() < lease.getHeldUntil(c) {
+			c.RunInBackground(directory, &d.isProbing, func() { _, _ = c.ReadDirectoryTime(c.incarnation.Lifetime, directory) })
+			return
+		}
 	}
 	period, sinceOwnChange := d.getPeriod(), c.table.clock.GetAge(directory.lastTouch.Load())
 	if (d.probedRevision.Load() != 0 && c.incarnation.Now()-time.Duration(d.probedAt.Load()) < period) || sinceOwnChange.Abs() < period {

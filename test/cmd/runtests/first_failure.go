@@ -12,7 +12,9 @@ var (
 	// assertionPattern matches a report of testify at any indentation, because a test can repeat the output of its child process.
 	assertionPattern = regexp.MustCompile(`\tError Trace:\t\S*?([^\s/]+:\d+)\n(?:.*\n)*? *\t(Error: .*\n?(?: +\t.*\n?)*)`)
 	testFieldPattern = regexp.MustCompile(`\tTest: .*`)
-	crashPattern     = regexp.MustCompile(`(?m)^\s*((?:panic: |fatal error: |WARNING: DATA RACE).*(?:\n.*){0,5})`)
+	// cleanupPattern matches the messages that the harness adds after a failure.
+	cleanupPattern = regexp.MustCompile(`: (end of /|logs and records are in )`)
+	crashPattern   = regexp.MustCompile(`(?m)^\s*((?:panic: |fatal error: |WARNING: DATA RACE).*(?:\n.*){0,5})`)
 )
 
 // findFirstFailure returns the first failed assertion or crash in the output of a failed test, as one line. The text of t.Error
@@ -27,7 +29,7 @@ func findFirstFailure(output string) string {
 		text = output[crash[2]:crash[3]]
 	default:
 		for line := range strings.Lines(output) {
-			if logLinePattern.MatchString(line) {
+			if logLinePattern.MatchString(line) && !cleanupPattern.MatchString(line) {
 				text = "last message: " + line
 			}
 		}

@@ -26,7 +26,7 @@ func TestSummaryEndsWithTheFirstFailure(t *testing.T) {
 	for output, expected := range map[string]string{
 		first + second + crash: "first_test.go:10 Error: Received unexpected error: signal: killed Messages: node 2\n",
 		crash + first:          "WARNING: DATA RACE Write at 0x1 ",
-		"    a_test.go:1: start\n    a_test.go:2: wrong size\n": "last message: a_test.go:2: wrong size\n",
+		"    a_test.go:1: start\n    a_test.go:2: wrong size\n    process.go:3: end of /node0.log:\n": "last message: a_test.go:2: wrong size\n",
 	} {
 		var printed strings.Builder
 		summary := &report{output: &printed}

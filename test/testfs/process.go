@@ -216,11 +216,14 @@ func serveCalls() {
 type callExecutor struct {
 	file    *os.File
 	mapping []byte
+	// earlierFiles keeps a garbage collection from closing the files of earlier Open calls, which would release their locks.
+	earlierFiles []*os.File
 }
 
 func (e *callExecutor) execute(call Call, result *Result) (err error) {
 	switch call.Operation {
 	case Open:
+		e.earlierFiles = append(e.earlierFiles, e.file)
 		e.file, err = os.OpenFile(call.Path, call.Flags, 0o644)
 	case Write:
 		_, err = e.file.Write(call.Data)

@@ -1,4 +1,4 @@
-Status: built. Not yet measured on separate machines.
+Status: built. It has [run on separate machines](network-commit.md#on-48-machines), but was not measured alone there.
 
 # The NBD server does its own I/O
 

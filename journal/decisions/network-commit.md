@@ -1,4 +1,4 @@
-Status: built. The handover for steal time and the fixed lane count are not yet measured on separate machines.
+Status: built. On separate machines the changes were measured only together, in one run.
 
 # A commit on a network
 
@@ -40,8 +40,8 @@ The steal moves: at 1,000 files/s, a minute later, a follower had the most. Only
 ## Requests in flight
 
 A node divided 8 ms by its read latency for the number of reads in flight, and 24 ms by its commit latency for [its lanes](../commit-lanes.md). From reads of 8 ms it kept one of each.
-Those rules are older than [pacing](../pacing.md), and defeated it: they held the leader near pacing's threshold of 8,000 packets/s, so the interval was 0 and 1.75 ms at the two samples, and requests waited for a whole
-earlier request instead. They also cost 1.3 and 2.5 ms on an idle cluster. A node now has 4 lanes and 16 reads, and only the leader limits its packets.
+Those rules are older than [pacing](../pacing.md), and probably held the leader near its threshold of 8,000 packets/s: the interval was 0 and 1.75 ms at the two samples, and requests waited for a whole
+earlier request instead. Even at 1,000 files/s they waited 1.3 and 2.5 ms. A node now has 4 lanes and 16 reads, and only the leader limits its packets.
 
 Two mounts at 300 files/s behind a round trip of 8 ms, overloaded. Other programs disturbed nine of twelve alternating runs, in which disk reads took 40 ms or more in place of 9. The other three:
 
@@ -65,6 +65,18 @@ Loopback is never paced, so that is the gain without the cost of the packets. If
 
 The proxy does not charge for acknowledgements, so no gain in latency was measured. The dialing replica checks the other's member ID and epoch as it does for an accepted connection.
 A rolling upgrade from 0.5.0 passed, with each version leading the other.
+
+## On 48 machines
+
+Commit 299af43d, one run of each load, with 45 of 48 reports and without the nodes' metrics. It also has other changes than these. The leader handed over twice, in 6 and 27 ms.
+
+| | Files/s | Heartbeat round trip, ms | Replication | Write in the leader | Send interval |
+|---|---|---|---|---|---|
+| Saturated | 12,514 | 3.25 | 4.10 | 5.22 | 6.5; 7.75 |
+| 15,000 offered beside 1.9 GB/s, overloaded | 8,396 | 4.67 | 5.04 | 6.80 | 6.75; 4.75 |
+
+b0b4955 gave 7,959 and 6,511 on the same VMs, with steal time on its leader. The reads lengthen the round trip between replicas by 44%, although no replica sends or receives them.
+So part of their cost is in the network or the hosts, where no order of replies helps. The rest is not located: that needs the nodes' `leasefs_disk_*` and wait histograms, and a control in which other VMs make the reads.
 
 ## Tried or rejected
 

@@ -36,6 +36,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Stores to the holes of a mapping](decisions/reserved-holes.md)
 - [The next incarnation takes back what nobody needed](decisions/reclaim-after-a-fence.md)
 - [A reload hands the FUSE connection to a new process](decisions/reload.md)
+- [Reused data outlasts its lock, and pages outlast a link](decisions/reads-that-stay-cached.md)
 - [Retained writes](decisions/retained-writes.md)
 - [What a revoked incarnation keeps](decisions/retention-after-a-fence.md)
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)

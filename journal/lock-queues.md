@@ -70,3 +70,22 @@ Not built:
 - A time slice for a node that locks again at once. It would raise the rate of these loops, and lengthen every other node's wait by 47 slices.
 - Writing the successor into the inode as its writer. The crash of a node that had written nothing would then mark the file.
 - The unlock in the publication's commit. It would precede the notification of subscribers.
+
+## Fewer requests for each hand-over
+
+All figures are from four cores of a machine with a load average of 60 to 500, where one build's rate varied by a factor of two. The decisions rest on counts, and on a trace of each store request.
+
+| Change | Gain |
+|---|---|
+| A poll reads the record and the waiter's predecessor, and checks only that member. A wake-up, a silent member or a missing key leads to a listing. An advisory request does so behind an equal exclusive one | 40 simulated nodes: under 400 bytes of replies for each poll, against 2,000 |
+| A node that takes the lock ahead of a known successor does not wake it, and releases the lock by itself (`inodelock/handover.go`) | No recall and no acknowledgement: 1 watch event instead of 4 |
+| That node's next write queues without an optimistic attempt, and the attempt with the ticket reads no children lock | A failed commit and two reads |
+| A wake-up key is deleted after 1 s instead of 100 ms, and a known version wakes nobody | 0.8 commits for each `flock` on 48 mounts |
+| An edit for the writers' entries tests again whether it is due | See below |
+
+`bench overwrite` on 48 mounts then needs 4.1 commits and 6.5 reads for each write, against 7.5 and 9.8 on 0.5.0. **The rate did not rise**: 303 against 305 a second, in adjacent runs with commits of 1.0 to 1.1 ms.
+I had expected the removed commits to delay the two that are in series. The trace shows what remains: a wake-up and a read (0.4 ms), the commit of the lock (0.9), the write, `fsync` and one chunk's I/O (1.0), and the publication (0.9).
+Each grant still lists the queue three times, so its rows grow with the number of waiters; those of the polls no longer grow with its square.
+
+Without the last change the rate was below that of 0.5.0 in three pairs of three (169, 230 and 102 against 192, 346 and 154). A maintenance pass found the entry of a waiting write missing and queued behind it.
+Its edit then published the write before the `fsync`, which cost up to three more commits. I first blamed the timer of the release, but a delay of 10 ms for programs that sync gave 304 against 303, and was not kept.

@@ -25,7 +25,7 @@ type advisoryQueue struct {
 
 // waiterGroup has the requests for one range and type. They share one position in the store, which each grant gives up.
 type waiterGroup struct {
-	// pattern is their request without the fields of its owner.
+	// pattern is the result of getPattern for their requests.
 	pattern meta.AdvisoryLock
 	// blocked is closed by markBlocked, once the group has had to wait for another request.
 	blocked     chan struct{}
@@ -38,9 +38,15 @@ type waiterGroup struct {
 	storedRequest meta.AdvisoryLock
 }
 
+// getPattern returns request without the fields of its owner.
+func getPattern(request meta.AdvisoryLock) meta.AdvisoryLock {
+	request.Owner, request.PID, request.IsProcessOwned = 0, 0, false
+	return request
+}
+
 // findOrAddGroup requires AdvisoryTable.mutex.
 func (q *advisoryQueue) findOrAddGroup(request meta.AdvisoryLock) *waiterGroup {
-	request.Owner, request.PID, request.IsProcessOwned = 0, 0, false
+	request = getPattern(request)
 	if index := slices.IndexFunc(q.groups, func(g *waiterGroup) bool { return g.pattern == request }); index >= 0 {
 		return q.groups[index]
 	}
@@ -53,7 +59,7 @@ func (q *advisoryQueue) serveWaiters() {
 	defer close(q.drained)
 	defer q.listener.close()
 	for {
-		q.listener.discardWakeUp()
+		q.listener.startCheck()
 		groups := q.pruneGroups()
 		if len(groups) == 0 {
 			return
@@ -144,7 +150,35 @@ func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
 			return err
 		}
 	}
+	if predecessor := q.findEqualPredecessor(state, groups); predecessor != nil && !q.listener.hasSilentBlocker {
+		return q.waitForPredecessor(predecessor)
+	}
 	return q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, blockers)
+}
+
+// findEqualPredecessor returns the request directly ahead of this node's only position, if that cannot be granted first, or else nil.
+// Whatever blocks an equal exclusive request also blocks this node's, unless this node holds it.
+func (q *advisoryQueue) findEqualPredecessor(state *advisoryState, groups []*waiterGroup) *queuedRequest {
+	index := slices.IndexFunc(state.queue, func(r queuedRequest) bool { return r.key == groups[0].key })
+	if len(groups) > 1 || index < 1 || len(state.own) > 0 {
+		return nil
+	}
+	if r := &state.queue[index-1]; r.Incarnation != q.incarnation.ID && r.IsExclusive && getPattern(r.AdvisoryLock) == groups[0].pattern {
+		return r
+	}
+	return nil
+}
+
+// waitForPredecessor returns after a wake-up, or once predecessor has left the queue or is silent. Its polls read one key.
+func (q *advisoryQueue) waitForPredecessor(predecessor *queuedRequest) error {
+	for ctx := q.incarnation.Lifetime; ; {
+		err := q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, []uint64{predecessor.Incarnation})
+		if err != nil || !q.listener.startCheck() || q.incarnation.IsKnownRevoked(predecessor.Incarnation) {
+			return err
+		} else if pair, err := q.incarnation.Client.ReadKey(ctx, predecessor.key); err != nil || !pair.Exists() {
+			return err
+		}
+	}
 }
 
 // selectWaiter returns the first waiter of g that is not cancelled, or nil. If a lock blocks that one, it prefers

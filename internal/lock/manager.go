@@ -24,7 +24,7 @@ type Manager struct {
 	incarnation *membership.Incarnation
 	// lastPosition tells apart the queue keys of the incarnation.
 	lastPosition atomic.Uint64
-	// receivedWakeUps has the keys that are deleted after wakeUpDeletionDelay.
+	// receivedWakeUps has the latest revision of each key that is deleted after wakeUpDeletionDelay.
 	receivedWakeUps sync.Map
 
 	// mutex also guards the waiters of each ticketQueue.
@@ -47,7 +47,7 @@ type topic struct{ lockNumber, subtopic uint64 }
 const wakeUpNumber = 0
 
 // wakeUpDeletionDelay lets the wake-ups of one topic share a deletion, and keeps that out of the way of the woken request.
-const wakeUpDeletionDelay = 100 * time.Millisecond
+const wakeUpDeletionDelay = time.Second
 
 func addWakeUps(operation *kv.Operation, t topic, recipients ...uint64) {
 	for _, id := range recipients {
@@ -68,9 +68,14 @@ func (m *Manager) sendWakeUps(t topic, recipients, woken []uint64) {
 	}
 }
 
-func (m *Manager) receiveWakeUp(key string) {
-	m.wakeListeners(topic{meta.GetKeyNumber(key, 2), meta.GetKeyNumber(key, 3)})
-	if _, isScheduled := m.receivedWakeUps.LoadOrStore(key, nil); isScheduled {
+// receiveWakeUp ignores the report of a known version, which each periodic read of the prefix repeats.
+func (m *Manager) receiveWakeUp(wakeUp kv.Pair) {
+	key := wakeUp.Key
+	knownRevision, isScheduled := m.receivedWakeUps.Swap(key, wakeUp.ModRevision)
+	if knownRevision != wakeUp.ModRevision {
+		m.wakeListeners(topic{meta.GetKeyNumber(key, 2), meta.GetKeyNumber(key, 3)})
+	}
+	if isScheduled {
 		return
 	}
 	go func() {
@@ -140,6 +145,8 @@ type listener struct {
 	// hasSilentBlocker is the result of that check.
 	hasSilentBlocker bool
 	minWakeUpCount   int64
+	// hasTimedOut means that the last wait has ended without a wake-up.
+	hasTimedOut bool
 }
 
 func (m *Manager) addListener(t topic) *listener {
@@ -159,11 +166,15 @@ func (l *listener) close() {
 	}
 }
 
-// discardWakeUp precedes a check of everything that a wake-up can be about.
-func (l *listener) discardWakeUp() {
+// startCheck discards a pending wake-up, and precedes a check of everything that it can be about. isPoll means that
+// neither a wake-up nor a silent blocker has prompted the check.
+func (l *listener) startCheck() (isPoll bool) {
+	isPoll, l.hasTimedOut = l.hasTimedOut && !l.hasSilentBlocker, false
 	select {
 	case <-l.wakeUps:
+		return false
 	default:
+		return isPoll
 	}
 }
 
@@ -175,18 +186,18 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 	}
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
 	defer timer.Stop()
-	hasTimedOut := false
-	for isWoken := false; !isWoken && !hasTimedOut; {
+	l.hasTimedOut = false
+	for isWoken := false; !isWoken && !l.hasTimedOut; {
 		select {
 		case <-l.wakeUps:
 			isWoken = l.wakeUpCount.Load() >= l.minWakeUpCount
 		case <-timer.C:
-			hasTimedOut = true
+			l.hasTimedOut = true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	if now := incarnation.Now(); hasTimedOut || now-l.checkedAt >= membership.HeartbeatInterval {
+	if now := incarnation.Now(); l.hasTimedOut || now-l.checkedAt >= membership.HeartbeatInterval {
 		l.checkedAt = now
 		var err error
 		if isTimeLease(l.topic.lockNumber) { // It expires without a fence.

@@ -28,7 +28,7 @@ func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() b
 	incarnation := m.incarnation
 	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval, func(pair kv.Pair) {
 		if isWakeUp(pair.Key) {
-			m.receiveWakeUp(pair.Key)
+			m.receiveWakeUp(pair)
 		} else {
 			release(pair)
 		}

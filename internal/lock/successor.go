@@ -38,6 +38,11 @@ func PlanWakeUp(operation *kv.Operation, inode, waiter uint64) {
 	}
 }
 
+// DescribeRecall returns the key with which the incarnation sender would recall this incarnation's lock of inode.
+func (m *Manager) DescribeRecall(inode, sender uint64) kv.Pair {
+	return kv.Pair{Key: meta.ClassRecall.Key(m.incarnation.ID, inode), Value: meta.EncodeNumber(sender)}
+}
+
 // WakeSuccessors follows a commit that has removed a blocker of inode's queue, and has woken the incarnation woken, or 0.
 func (m *Manager) WakeSuccessors(inode, woken uint64) {
 	m.wakeSelected(inode, woken, func(index int, waiter uint64, readers []uint64) bool {

@@ -153,6 +153,12 @@ func (t *Ticket) Consume(operation *kv.Operation) {
 	t.planDequeue(operation)
 }
 
+// ConsumeWithoutWakeUp is Consume for an operation that takes the exclusive lock. The caller must wake Successor with its release.
+func (t *Ticket) ConsumeWithoutWakeUp(operation *kv.Operation) {
+	t.RequireNoLaterHolder(operation)
+	operation.Delete(t.key)
+}
+
 func (t *Ticket) planDequeue(operation *kv.Operation) {
 	operation.Delete(t.key)
 	PlanWakeUp(operation, t.queue.inode, t.Successor)

@@ -33,7 +33,9 @@ type ticketQueue struct {
 type position struct {
 	Ticket
 	enqueueRevision int64
-	isRecalled      map[uint64]bool
+	// predecessor is the position directly ahead in the last listing, or the zero Pair.
+	predecessor kv.Pair
+	isRecalled  map[uint64]bool
 	// recallRevision is that of the last recall, or of its last extension that prevented an eviction.
 	recallRevision int64
 	// recalledAt is a boot time after the last recall.
@@ -121,7 +123,7 @@ func (q *ticketQueue) servePosition() (err error) {
 func (p *position) waitForBlockers() (isIssued bool, _ error) {
 	q, ctx := p.queue, p.queue.incarnation.Lifetime
 	for {
-		q.listener.discardWakeUp()
+		isPoll := q.listener.startCheck()
 		q.mutex.Lock()
 		arrivalCount, isEmpty := q.arrivalCount, len(q.waiters) == 0
 		if q.mutex.Unlock(); isEmpty {
@@ -132,7 +134,7 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			}
 			continue
 		}
-		b, err := p.readBlockers()
+		b, err := p.readBlockers(isPoll)
 		if err != nil {
 			return false, err
 		}
@@ -142,6 +144,9 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			return true, nil
 		case isEmpty:
 		case len(b.waiters) > 0:
+			if !q.listener.hasSilentBlocker { // Each earlier waiter is checked by its own successor.
+				b.waiters = b.waiters[len(b.waiters)-1:]
+			}
 			err = q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, b.waiters)
 		default:
 			err = p.waitForHolders(ctx, holders)
@@ -159,8 +164,25 @@ type blockers struct {
 	lockKeys []kv.Pair
 }
 
-func (p *position) readBlockers() (b blockers, _ error) {
+// readBlockers returns only the predecessor if isPoll and that is still queued, so the polls of N waiters read N keys instead of N².
+func (p *position) readBlockers(isPoll bool) (b blockers, _ error) {
 	q := p.queue
+	if !isPoll || !p.predecessor.Exists() || !q.isOtherMember(getLockOwner(p.predecessor)) {
+		return p.listBlockers()
+	}
+	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), kv.Get(p.predecessor.Key))
+	if err != nil {
+		return b, err
+	} else if !snapshot.Results[1].GetFirst().Exists() {
+		return p.listBlockers()
+	}
+	p.Record, err = meta.DecodeInode(snapshot.Results[0].GetFirst())
+	return blockers{waiters: []uint64{getLockOwner(p.predecessor)}}, err
+}
+
+func (p *position) listBlockers() (b blockers, _ error) {
+	q := p.queue
+	p.predecessor = kv.Pair{}
 	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), kv.List(meta.ClassLock.Key(q.inode)))
 	if err != nil {
 		return b, err
@@ -180,7 +202,7 @@ func (p *position) readBlockers() (b blockers, _ error) {
 				p.Successor = getLockOwner(pair)
 				break
 			}
-			b.waiters = append(b.waiters, getLockOwner(pair))
+			b.waiters, p.predecessor = append(b.waiters, getLockOwner(pair)), pair
 		}
 	}
 	p.WasContested = p.WasContested || len(b.writers)+len(b.waiters) > 0

@@ -138,8 +138,9 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release filed
 
 var errCompletenessStored = errors.New("the record already has the state of this node's writers")
 
-// planCompleteness returns errCompletenessStored if a file in shared append mode needs no commit any more. Each commit competes with
-// the compaction, and can store the entry of another handle, whose removal then takes one more.
+// planCompleteness returns errCompletenessStored if no commit is due any more, as after a wait behind the write whose lock has stored
+// the entry. An edit would publish that write early. In shared append mode it competes with the compaction, and can store the
+// entry of another handle, whose removal then takes one more.
 func (s *session) planCompleteness(t *txn.Transaction, n *inode) error {
 	if err := t.LockInodes(&n.Inode); err != nil {
 		return err
@@ -150,9 +151,10 @@ func (s *session) planCompleteness(t *txn.Transaction, n *inode) error {
 				return err
 			}
 		}
-		if n.completeness.NoteCurrentRecord(n.GetRecord(), s.ID); !n.isCompletenessDue(s) {
-			return errCompletenessStored
-		}
+		n.completeness.NoteCurrentRecord(n.GetRecord(), s.ID)
+	}
+	if !n.isCompletenessDue(s) {
+		return errCompletenessStored
 	}
 	_, err := t.EditLocked(&n.Inode)
 	return err

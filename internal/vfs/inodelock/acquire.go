@@ -86,7 +86,7 @@ func (m *Manager) LockIfExclusive(ctx context.Context, n *File) (isHeld bool, _ 
 }
 
 func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend bool) error {
-	startsSharedAppend := false
+	startsSharedAppend, successor := false, uint64(0)
 	err := m.config.Transactions.Run(ctx, func(t *txn.Transaction) error {
 		awaitsSharedAppend := isForAppend
 		if t.IsFresh() && !t.HasTicket(n.inode) {
@@ -99,7 +99,9 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 			IsSatisfied: func() bool { return n.inode.GetMode() == metacache.Exclusive },
 			IsObsolete:  func(latest *meta.Inode) bool { return awaitsSharedAppend && latest != nil && latest.SharedAppend },
 		}
-		if isForAppend && t.IsFresh() {
+		if t.DelaysWakeUp = true; !isForAppend && !t.IsFresh() && n.handover.Load() != nil { // The queue is likely to last.
+			return cmp.Or(t.LockInodes(n.inode), txn.ErrNeedsTicket)
+		} else if isForAppend && t.IsFresh() {
 			v, err := m.config.Table.ReadView(ctx, n.inode, 0, 0)
 			if err != nil {
 				return err
@@ -129,9 +131,8 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 		if n.inode.GetMode() == metacache.Shared || n.HasPageLock() {
 			t.Delete(lock.GetSharedKey(n.inode.GetNumber(), m.incarnation.ID))
 		}
-		if n.isContested.Store(t.WasContested()); t.HasTicket(n.inode) {
-			n.successor.Store(t.GetSuccessor(n.inode))
-		}
+		n.isContested.Store(t.WasContested())
+		successor = t.GetSuccessor(n.inode)
 		if isForFill := n.isLockingForFill.Load(); n.inode.GetMode() != metacache.Exclusive { // Another call can have taken the lock, and buffered writes.
 			record.WriterHasPages = (isForFill || n.kernel.HasPages()) && n.handles.NeedsWriterHasPages()
 		}
@@ -144,6 +145,8 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 		go m.config.Locks.WakeAll(n.inode.GetNumber())
 		m.config.AppendLog.StartCompaction(n.inode)
 		return appendlog.ErrSharedAppend
+	} else if err == nil {
+		m.startHandover(n, successor)
 	}
 	return err
 }

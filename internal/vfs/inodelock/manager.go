@@ -87,10 +87,10 @@ type File struct {
 	pageLock     atomic.Pointer[pageLock]
 	// isContested means that the latest exclusive lock was taken after a wait for another node.
 	isContested atomic.Bool
-	// successor is the lock.Ticket.Successor from the latest exclusive lock, or 0.
-	successor atomic.Uint64
 	// latestRecall is the last one that was reported.
 	latestRecall atomic.Pointer[kv.Pair]
+	// handover is that of the latest exclusive lock, or nil if no node was queued behind it. It is written under the inode's Mutex.
+	handover atomic.Pointer[handover]
 	// fillMutex is held while a page fill takes the lock, and isLockingForFill is set if that is the exclusive one.
 	fillMutex        wait.Mutex
 	isLockingForFill atomic.Bool
@@ -113,10 +113,3 @@ func (n *File) CountReleases() uint64 { return n.releaseCount.Load() }
 
 // IsContested reports whether the latest exclusive lock was taken after a wait for another node.
 func (n *File) IsContested() bool { return n.isContested.Load() }
-
-// PlanWakeUp precedes a release without a recall. It wakes the next node in the queue of a contested lock.
-func (n *File) PlanWakeUp(operation *kv.Operation) {
-	if n.isContested.Load() {
-		lock.PlanWakeUp(operation, n.inode.GetNumber(), n.successor.Swap(0))
-	}
-}

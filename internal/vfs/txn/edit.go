@@ -60,9 +60,12 @@ func (t *Transaction) EditLocked(inodes ...*metacache.Inode) ([]*meta.Inode, err
 		if err := t.manager.files.PublishBeforeEdit(t.ctx, n, n == t.Victim); err != nil {
 			return nil, err
 		}
+		// A file for which other nodes have just queued is unlikely to be covered, and the commit tests that.
+		ticket := t.tickets[n]
+		readsCoverage := t.isFresh && (!t.DelaysWakeUp || !hasCurrentRecord(ticket) || !ticket.WasContested)
 		record, err := t.requireUnlocked(n)
 		if err == nil {
-			err = t.requireUncovered(n, record)
+			err = t.requireUncovered(n, record, readsCoverage)
 		}
 		if err == nil && record.IsDirectory() {
 			err = t.advanceClockPastEntries(n)
@@ -108,6 +111,8 @@ func (t *Transaction) requireUnlocked(n *metacache.Inode) (*meta.Inode, error) {
 	switch mode := n.GetMode(); {
 	case record.IsDirectory() && record.Links == 0:
 		return nil, metacache.ErrGone // Only this node's memory has the record of a removed directory.
+	case ticket != nil && t.DelaysWakeUp:
+		ticket.ConsumeWithoutWakeUp(&t.Operation)
 	case ticket != nil:
 		ticket.Consume(&t.Operation)
 	case mode == metacache.Exclusive:
@@ -141,7 +146,7 @@ func appendSorted(empty, inodes []*metacache.Inode) []*metacache.Inode {
 
 // requireUncovered adds the condition that no other node holds a children lock that covers record,
 // and keeps this node's own lock from covering n until the attempt ends.
-func (t *Transaction) requireUncovered(n *metacache.Inode, record *meta.Inode) error {
+func (t *Transaction) requireUncovered(n *metacache.Inode, record *meta.Inode, readsCoverage bool) error {
 	if !record.IsCoverable() {
 		return nil
 	}
@@ -155,7 +160,7 @@ func (t *Transaction) requireUncovered(n *metacache.Inode, record *meta.Inode) e
 		ticket.RequireNoLaterHolder(&t.Operation)
 		return nil
 	}
-	if t.isFresh {
+	if readsCoverage {
 		snapshot, err := m.incarnation.Client.Read(t.ctx, lock.ListSharedKeys(number))
 		if err != nil {
 			return err

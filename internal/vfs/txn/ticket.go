@@ -48,12 +48,17 @@ func (t *Transaction) waitForTicket(n *metacache.Inode) (*lock.Ticket, error) {
 // takeTicketRecord returns the current record of n on the first call after its ticket was issued, or nil. Until the
 // ticket ends, only this node can change it, unless it is in shared append mode.
 func (t *Transaction) takeTicketRecord(n *metacache.Inode, ticket *lock.Ticket) *meta.Inode {
-	if ticket == nil || ticket.Record == nil || ticket.Record.SharedAppend || ticket.Record.Links == 0 {
+	if !hasCurrentRecord(ticket) {
 		return nil
 	}
 	t.manager.config.Table.UpdateCachedRecord(n, ticket.Record, ticket.Revision)
 	ticket.Record = nil
 	return n.GetRecord()
+}
+
+// hasCurrentRecord accepts a nil ticket.
+func hasCurrentRecord(ticket *lock.Ticket) bool {
+	return ticket != nil && ticket.Record != nil && !ticket.Record.SharedAppend && ticket.Record.Links > 0
 }
 
 // WasContested reports whether one of the tickets was issued after a wait for another node.
@@ -123,5 +128,10 @@ func (t *Transaction) HasTicket(n *metacache.Inode) bool { return t.tickets[n] !
 // HasAnyTicket reports whether the transaction has a ticket for any inode.
 func (t *Transaction) HasAnyTicket() bool { return len(t.tickets) > 0 }
 
-// GetSuccessor requires a ticket for n, and returns its lock.Ticket.Successor.
-func (t *Transaction) GetSuccessor(n *metacache.Inode) uint64 { return t.tickets[n].Successor }
+// GetSuccessor returns the lock.Ticket.Successor for n, or 0 without a ticket.
+func (t *Transaction) GetSuccessor(n *metacache.Inode) uint64 {
+	if ticket := t.tickets[n]; ticket != nil {
+		return ticket.Successor
+	}
+	return 0
+}

@@ -48,6 +48,8 @@ type Transaction struct {
 	isFresh bool
 	// KeepsMutex leaves the edited inode's mutex with the caller after a commit.
 	KeepsMutex bool
+	// DelaysWakeUp leaves it to the caller to wake GetSuccessor after a commit.
+	DelaysWakeUp bool
 	// CanSkipCompaction makes Run return alloc.ErrContended instead of waiting for contended blocks after RequestEndOfSharedAppend.
 	CanSkipCompaction bool
 	// IsDeferred means that the kernel holds no lock of a directory during the commit.

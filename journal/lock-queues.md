@@ -89,3 +89,26 @@ Each grant still lists the queue three times, so its rows grow with the number o
 
 Without the last change the rate was below that of 0.5.0 in three pairs of three (169, 230 and 102 against 192, 346 and 154). A maintenance pass found the entry of a waiting write missing and queued behind it.
 Its edit then published the write before the `fsync`, which cost up to three more commits. I first blamed the timer of the release, but a delay of 10 ms for programs that sync gave 304 against 303, and was not kept.
+
+## A flock is reserved in its predecessor's commit
+
+The unlock stores an exclusive delegation with a marker as the key of the head of the queue (`advisory_reservation.go`). That node answers its request after one read, and commits the lock while the program runs.
+`bench flock` on 12 mounts, alternately, in the same conditions:
+
+| Build | Updates/s | Mean commit in those runs, ms |
+|---|---|---|
+| Before | 203, 171, 168, 185, 147, 136, 67, 143 | 0.84, 1.00, 0.96, 0.87, 1.17, 1.28, 5.15, 1.15 |
+| With reservations | 195, 176, 203, 232, 167, 170, 193, 202 | 0.96, 1.11, 0.99, 0.90, 1.22, 1.21, 1.10, 1.01 |
+
+That is about 20% at an equal commit time. Three commits remain in series: the inode's lock, the publication and the unlock. The goal of 3 times the rate of 0.5.0 is missed for all three workloads.
+
+| Not built | Reason, and the estimated gain |
+|---|---|
+| Storing the successor's lock itself | A request that a signal has just cancelled would hold a lock, and others would be refused |
+| Reservations for `fcntl` ranges | The delegation covers the whole file, so a dead waiter would block the other ranges |
+| The inode's lock in the predecessor's publication | A write needs its entry before it is buffered, so the predecessor must store that too, and a waiter that has died in the queue would mark the file. 1.5 times for `overwrite` |
+| The unlock in the publication, if no notification is due | 1.3 times for `flock` |
+| Patches without a lock, ordered by revision like appends | A change of the format, and the only design that reaches 3 times for `overwrite`: one commit and one chunk's I/O in series already take 1.9 ms of 3.3 |
+
+`rewrite` is unchanged by all this, and slower than on 0.5.0: 12 and 13 a second against 15 and 14 on 16 mounts, with 110 commits for each rewrite against 50. The added commits are the probes by which
+each reader's `open` and `read` of the unfinished file ask whether its writer is alive.

@@ -47,6 +47,8 @@ type advisoryState struct {
 	isInMemory bool
 	// isSharedOnly means that this delegation is shared, so foreign may lack shared locks.
 	isSharedOnly bool
+	// isReserved means that the key at ownRevision is a reservation, which own omits.
+	isReserved bool
 	// delegates has the other incarnations that hold a delegation.
 	delegates []uint64
 }
@@ -63,6 +65,8 @@ type lockChange struct {
 	isGrant bool
 	// queueKey, if not empty, is deleted unless the change stays in memory.
 	queueKey string
+	// isClaim means that a reservation has excluded the grants of other nodes.
+	isClaim bool
 	// startsTimeSlice takes the delegation for the requests that wait on this node.
 	startsTimeSlice bool
 }
@@ -70,19 +74,29 @@ type lockChange struct {
 func (a Advisory) getOwnKey() string { return meta.ClassAdvisory.Key(a.inode, a.incarnation.ID) }
 
 func (a Advisory) getState(ctx context.Context) (*advisoryState, error) {
+	return a.getStateForClaim(ctx, false)
+}
+
+// getStateForClaim reads the store unless this node holds the delegation. It ends a reservation unless mayClaim, which only
+// the goroutine of the inode's queue sets.
+func (a Advisory) getStateForClaim(ctx context.Context, mayClaim bool) (*advisoryState, error) {
 	if state, err := a.getDelegatedState(ctx); state != nil || err != nil {
 		return state, err
 	}
-	return a.readState(ctx)
-}
-
-// readState reads the store, after it has returned any delegation of this node.
-func (a Advisory) readState(ctx context.Context) (*advisoryState, error) {
 	for {
-		if state, err := a.readStoredState(ctx); err != nil || !state.own.IsDelegation() {
+		state, err := a.readStoredState(ctx)
+		switch {
+		case err != nil || !state.own.IsDelegation():
 			return state, err
+		case !state.own.IsReservation():
+			err = a.returnDelegation(ctx)
+		case mayClaim && a.findClaim() == nil:
+			state.own, state.isReserved = nil, true
+			return state, nil
+		default:
+			err = a.endReservation(ctx, state.ownRevision)
 		}
-		if err := a.returnDelegation(ctx); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -238,7 +252,7 @@ func (a Advisory) updateOwnLocks(ctx context.Context, update func(*advisoryState
 
 // storeOwnLocks commits change together with operation, and wakes the other nodes that can then proceed.
 func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operation *kv.Operation) (revision int64, err error) {
-	if operation.RequireRevision(a.getOwnKey(), state.ownRevision); change.isGrant {
+	if operation.RequireRevision(a.getOwnKey(), state.ownRevision); change.isGrant && !change.isClaim {
 		operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
 	}
 	if len(change.locks) == 0 {
@@ -247,14 +261,14 @@ func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operati
 		operation.Put(a.getOwnKey(), change.locks.Encode())
 	}
 	next := *state
-	if next.own = change.locks; change.queueKey != "" {
+	if next.own, next.isReserved = change.locks, false; change.queueKey != "" {
 		operation.Delete(change.queueKey)
 		next.queue = slices.DeleteFunc(slices.Clone(state.queue), func(r queuedRequest) bool { return r.key == change.queueKey })
 	}
 	successors := a.listSuccessors(&next)
 	successors = successors[:min(len(successors), maxInlineWakeUps)]
 	addWakeUps(operation, a.getQueueTopic(), successors...)
-	if next.ownRevision, err = a.incarnation.Committer.Commit(operation); err != nil {
+	if next.ownRevision, err = a.commitWithReservation(operation, &next, successors); err != nil {
 		return 0, err
 	}
 	if change.isGrant && !change.locks.IsDelegation() && a.hasRemoteWaiter(&next) {

@@ -71,7 +71,11 @@ func (a Advisory) listSuccessors(state *advisoryState) (successors []uint64) {
 
 // wakeSuccessors follows a commit that has changed the locks or the queue, and has woken the incarnations in woken.
 func (a Advisory) wakeSuccessors(woken []uint64) {
-	if state, err := a.readStoredState(a.incarnation.Lifetime); err == nil {
-		a.manager.sendWakeUps(a.getQueueTopic(), a.listSuccessors(state), woken)
+	state, err := a.readStoredState(a.incarnation.Lifetime)
+	if err != nil {
+		return
+	} else if state.own.IsReservation() && a.findQueue() == nil { // It has overtaken the cancellation of its request.
+		_ = a.endReservation(a.incarnation.Lifetime, state.ownRevision) // After a failure, the next request recalls it.
 	}
+	a.manager.sendWakeUps(a.getQueueTopic(), a.listSuccessors(state), woken)
 }

@@ -116,7 +116,7 @@ func (q *advisoryQueue) failWaiters(err error) {
 // serveGroups takes one step: it tries a grant, returns the delegation, stores positions, or waits for a wake-up.
 func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
 	ctx := q.incarnation.Lifetime
-	state, err := q.getState(ctx)
+	state, err := q.getStateForClaim(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,9 @@ func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
 			return nil
 		}
 	}
-	if !state.isInMemory {
+	if state.isReserved {
+		return q.endReservation(ctx, state.ownRevision)
+	} else if !state.isInMemory {
 		if hasEnqueued, err := q.enqueueGroups(groups); hasEnqueued || err != nil {
 			return err
 		}

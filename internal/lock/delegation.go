@@ -42,7 +42,8 @@ type AdvisoryTable struct {
 	activities map[uint64]*activity
 	queues     map[uint64]*advisoryQueue
 	// nextRecalls has an entry while a goroutine runs the recalls of a target. It is nil if no caller waits for another.
-	nextRecalls map[recallTarget]*recallRound
+	nextRecalls  map[recallTarget]*recallRound
+	reservations reservations
 }
 
 // activity is the state of an inode for one activityPeriod. It stays in the table until its delegation is returned.
@@ -68,6 +69,7 @@ func NewAdvisoryTable(manager *Manager, waitForCloses func(ctx context.Context, 
 	return &AdvisoryTable{
 		manager: manager, incarnation: manager.incarnation, waitForCloses: waitForCloses,
 		activities: map[uint64]*activity{}, queues: map[uint64]*advisoryQueue{}, nextRecalls: map[recallTarget]*recallRound{},
+		reservations: reservations{claims: map[uint64]chan struct{}{}},
 	}
 }
 
@@ -154,6 +156,7 @@ func (a Advisory) replaceOwnLocks(state *advisoryState, change lockChange) error
 				current.timeSliceEnd = a.incarnation.Now() + timeSlice
 			}
 		}
+	case a.tryClaim(state, change):
 	default:
 		unlock()
 		_, err = a.storeOwnLocks(state, change, &kv.Operation{})

@@ -7,6 +7,8 @@ const (
 	delegationBit = childrenLockBit << 1
 	// delegationPID is above the kernel's limit for a process id.
 	delegationPID = math.MaxUint32
+	// reservationOwner is the Owner of the first lock of a reservation.
+	reservationOwner = 1
 )
 
 // NewDelegation returns the value of a ClassAdvisory key whose incarnation keeps its advisory locks in
@@ -17,6 +19,18 @@ func NewDelegation(isExclusive bool) AdvisoryLocks {
 		{End: math.MaxInt64, PID: delegationPID, IsExclusive: isExclusive},
 		{End: math.MaxInt64, PID: delegationPID, IsExclusive: isExclusive, IsFlock: true},
 	}
+}
+
+// NewReservation returns the exclusive delegation that an unlock stores for the next node in the queue, which has yet to learn of it.
+func NewReservation() AdvisoryLocks {
+	locks := NewDelegation(true)
+	locks[0].Owner = reservationOwner
+	return locks
+}
+
+// IsReservation reports whether locks came from NewReservation.
+func (locks AdvisoryLocks) IsReservation() bool {
+	return locks.IsDelegation() && locks[0].Owner == reservationOwner
 }
 
 // IsDelegation reports whether the lock came from NewDelegation.

@@ -153,6 +153,8 @@
 // exclusive fcntl lock and flock on the whole file. In "R" keys, the inode's number plus 2^63 stands for it. In version 2 its recall
 // has the form of a notification. A shared fcntl lock of owner 0 on byte 2^63 means that the incarnation runs the file. It is never
 // part of a delegation.
+// In version 4, an exclusive delegation whose first lock has owner 1 is a reservation: another incarnation has stored it with an unlock,
+// for the request at the head of the queue. Its incarnation replaces or deletes it.
 //
 // A lock, pin, recall or area of an incarnation without an "M" key is revoked, unless a "d" key keeps it.
 //

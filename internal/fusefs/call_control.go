@@ -151,7 +151,7 @@ func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) call
 	}
 	for _, outcome := range <-c.outcomes {
 		if err := c.waitForOutcome(ctx, outcome); c.restarts && errors.Is(err, errInterrupted) {
-			return calltrace.Return
+			return calltrace.Interrupt
 		} else if err != nil {
 			return calltrace.Fail
 		}

@@ -67,3 +67,31 @@ func waitForThreadStates(t *testing.T, pid int, state string) {
 		return text != "" && strings.Count(text, "State:\t"+state) == strings.Count(text, "State:\t")
 	}))
 }
+
+// A rename that waits for the broadcast of the previous one gets the reply EBUSY, which its restart hides. A signal must not expose it.
+func TestSignalEndsAStoppedRenameWithEINTR(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "perl")
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	renamer := c.nodes[0]
+	testfs.MakeDirectory(t, renamer.getPath("first"))
+	testfs.OpenFile(t, c.nodes[1].getPath("first"), unix.O_RDONLY)
+	_, err := c.setHook(c.nodes[1], hook.BeforeBroadcastUpdate, blockCaller)
+	require.NoError(t, err)
+	startStoppedRename := func(oldName, newName string) *harness.Process {
+		caller := harness.StartProgram(t, nil, "perl", "-e", `$SIG{USR1} = sub {}; print rename(shift, shift) ? 0 : $! + 0`, renamer.getPath(oldName), renamer.getPath(newName))
+		waitForThreadStates(t, caller.PID, "t")
+		return caller
+	}
+	startStoppedRename("first", "second")
+	caller := startStoppedRename("second", "third")
+	for _, replica := range c.replicas {
+		require.NoError(t, replica.pause())
+	}
+	require.NoError(t, caller.Signal(unix.SIGUSR1))
+	caller.WaitForExit()
+	require.Equal(t, fmt.Sprint(int(unix.EINTR)), caller.ReadLog(), "errno of the rename")
+}

@@ -33,6 +33,8 @@ const (
 	Restart
 	// Fail gives the call EIO.
 	Fail
+	// Interrupt gives EINTR to a call that Restart would repeat. Any other call returns.
+	Interrupt
 )
 
 var (
@@ -117,11 +119,14 @@ func runStop(call Call, decide func(context.Context) Action) error {
 	} else if err := unix.PtraceSetOptions(thread, 0); err != nil {
 		return err
 	}
+	isRestartable := result == -int64(unix.EINTR) || result == -int64(unix.EBUSY)
 	switch action, waitErr := waitForAction(thread, decide); {
 	case waitErr != nil:
 		return waitErr
-	case action == Restart && (result == -int64(unix.EINTR) || result == -int64(unix.EBUSY)):
+	case action == Restart && isRestartable:
 		err = restartCall(call)
+	case action == Interrupt && isRestartable:
+		err = writeResult(thread, -int64(unix.EINTR))
 	case action != Fail:
 		err = writeResult(thread, result)
 	}

@@ -51,3 +51,26 @@ and `maybeRunChan`). `GOMAXPROCS=1` would also avoid the crash, but gives up rea
 
 With 32 parallel fault tests on 8 cores, the load average passed 160, a store had 90 elections in about two minutes, and
 several tests timed out. CI therefore runs half as many parallel tests as there are cores.
+
+## The random fault tests of 0.6.0
+
+One run is the five `*RandomFaults` cases, with the race detector and the default seed, on four cores of a loaded machine. Each run used the latest commit.
+
+| Runs | Load | Result |
+|---|---|---|
+| 3, before the first fix below | All five at once, two runs beside builds and other tests | 2 runs failed, in 4 cases. Three exceeded a timeout while the store was starved, and in the fourth a rename took 80 s while many other calls took over 20 s. They are attributed to overload, without a proof |
+| 18, after it | `runtests -cores 3` | 1 run failed, with the `EBUSY` below, so 89 of 90 cases passed. Two passes had the expected failure E52, which has been fixed since |
+
+That is too few runs to show a failure rate below 5% for a run.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "holds no lock, but has ended", in two CI runs | A product bug. A node's death killed a caller that it was stopping | [The watchdog is the tracer](decisions/tracer-of-stopped-calls.md) |
+| `EBUSY` from an untraced rename of a directory, after 5 s beside `signal_callers` | A product bug. A signal ended the stop before a restart, and exposed the errno of the reply. A directed test shows that; the run's records do not exclude a failed attach | The call gets `EINTR` |
+| A marked file whose write had only got `EDQUOT` | The node was fenced before the `close`, so the mark was right. The recorder dropped the error of that `close` | It records that error, which needs a fault of its own |
+| `TestWriteAfterALostLockMarksALogWithUnsyncedWrites`: a holder was not killed | Probably it had no lock any more. Its second open dropped the first `os.File`, and a forced garbage collection then released the lock in 60 of 60 processes. Without force, none of about 2,000 lost it. A missed descriptor would have caused a search of all mappings, but the node rejoined 40 ms after its other kills | The process keeps its files |
+
+Two findings were left unchanged:
+
+- With 16 runs of that last test on four overloaded cores, the search for lock holders took over 5 s in four. Each of those marked a synced log, because the failed write had stopped waiting for its caller's death.
+- `signal_callers` sleeps for about 4 s, but took 55 to 183 s. It probably spends them in `/proc`, and its lane injects no other fault meanwhile.

@@ -53,10 +53,11 @@ func findWatchdog(t *testing.T, node *harness.Process) (pid int) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // A thread can exit.
-		child := strings.TrimSpace(string(content))
-		commandLine, _ := os.ReadFile("/proc/" + child + "/cmdline") // Other children make one system call, and exit.
-		if pid, err := strconv.Atoi(child); err == nil && strings.HasPrefix(string(commandLine), "fuse-watchdog") {
-			return pid
+		for child := range strings.FieldsSeq(string(content)) {
+			commandLine, _ := os.ReadFile("/proc/" + child + "/cmdline") // Other children make one system call, and exit.
+			if pid, err := strconv.Atoi(child); err == nil && strings.HasPrefix(string(commandLine), "fuse-watchdog") {
+				return pid
+			}
 		}
 	}
 	require.FailNow(t, "the node has no watchdog")

@@ -1,4 +1,4 @@
-Status: a record of an independent, model-made review of b0b4955..48df01a1. It omits removed tests, and the tolerances for E52 and E55.
+Status: a record of an independent, model-made review of b0b4955..48df01a1. It omits removed tests, and the tolerances for E52 and E55. The last section covers the later speed changes.
 
 # Changed fault tests and promises of 0.6.0
 
@@ -87,3 +87,27 @@ The changelog of 0.6.0 claims no gain in speed. `docs/performance.md` alternates
 | [Fewer commits](../decisions/unfinished-outputs.md) for a new file | Counts, most of them from the prototype |
 
 Most of the journal's new timings are from a loaded machine, and omit the steal time.
+
+## The speed changes
+
+A second independent, model-made review covers the commits below. It found no lost data, stale answer or broken fence. Unless a row names a run, the verdict comes from reading.
+
+| Commit | What was checked |
+|---|---|
+| c8b85beb | A fence waits for each admitted write, and a new connection for all requests of the old one. Each write has its own `O_DSYNC` description. Overlapping writes are no longer ordered; the client never abandons a write on a connection that it keeps. Requests, options and buffers are bounded. `TestNBDServerConfirmsNoFailedWrite` passes |
+| c0b14fbd, d52c5c2d | Each writer clones the record, which drops the content revision, and a restore encodes each inode again. `TestContentLockHidesNoLinkAndNoLaterWrite` is new. A temporary test on three mounts compared reads, mappings, sizes and link counts with a model after 2,439 random overwrites, truncations, punches, appends, mapped stores, links and unlinks, without faults |
+| 20e66175, 193737fc | The cursor under a second merger, a copy, a repair and fsck, and a state without one. A converted volume keeps its layout and superblock |
+| 645eaf1e, cffb53c7 | Each way to subscribe probes the creator or recalls its lock. A temporary test confirmed that for an open with `O_WRONLY` and `O_APPEND` |
+| 2de47c7c, 8259328b, 3e5fc3ca | Conditions of each commit, and races with a recall, a cancellation and a reload |
+| c88ca39c, 3ec0ca15, 81486401 | The diffs only |
+
+| Commit | Changed test | Verdict |
+|---|---|---|
+| c8b85beb | `TestNBDFenceDrainsRunningWrite` delays its write with a hook, and `TestDelayedRequestCannotUndoFence` reads the switch | Same. The first fails on a mutant whose fence does not wait |
+| 31c6ae37 | Two tests of the client's limits in `internal/kv` | Required, since latency no longer lowers the limits |
+| a16635ee | The random faults require the exit of a killed node | Stricter: `killAll` and `restartEverything` are as before the tolerance for E52 |
+| 539db8ab, 61b03341 | Tests find the watchdog among short-lived children | Required. `findWatchdog` would have failed if one thread had two children, and now reads each |
+| 193737fc | `TestWritesUseFreeSpaceBesideACompaction` has 4 MiB more disk | Same: the new member slots take those |
+| 1d93aafc | The checker accepts a mark after `EDQUOT` and a failed close | Same: that close needs a fault of its own |
+| 99965c10 | One case of `TestParentThatTheNodeCannotCorrectIsRefused` uses a covered mount point | Required, since the long path now works. It needs root |
+| c25fcad8 | The simulation allows the first step of a hole punch on a small volume | **Weaker**, together with a new sentence in `docs/posix.md`. It has no control run on ext4 |

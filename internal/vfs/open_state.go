@@ -83,6 +83,23 @@ func (n *inode) failWriters(cause error) {
 	}
 }
 
+func (n *inode) listHandles() []*Handle {
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	return slices.Clone(n.open.handles)
+}
+
+// failWritersAmong is failWriters for a caller without the inode's mutex, which the next incarnation can overtake with new handles.
+func (n *inode) failWritersAmong(handles []*Handle, cause error) {
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	for _, h := range n.open.handles {
+		if h.options.IsWritable && slices.Contains(handles, h) {
+			h.fail(cause)
+		}
+	}
+}
+
 // dropOpenState forgets the hold, pin and advisory locks of a lost session.
 func (n *inode) dropOpenState() {
 	o := &n.open

@@ -15,7 +15,7 @@ var errNotIdle = errors.New("the file is in use, or its truncation needs more th
 
 // TryLockAndEmpty truncates a file to size 0 and takes its exclusive lock in one commit, as an open with O_TRUNC needs. Its
 // conditions replace the read of the appenders. It makes one attempt, which waits for no lock, and has had no effect if it
-// returns false and nil. setAttributes completes the record, or refuses the truncation.
+// returns false and nil. After an error its outcome is unknown. setAttributes completes the record, or refuses the truncation.
 func (w *Writer) TryLockAndEmpty(ctx context.Context, n *File, setAttributes func(*meta.Inode) error) (isEmptied bool, _ error) {
 	if !w.isIdleSmallFile(n, n.inode.GetRecord()) {
 		return false, nil
@@ -27,8 +27,7 @@ func (w *Writer) TryLockAndEmpty(ctx context.Context, n *File, setAttributes fun
 		}
 		return nil
 	})
-	if isPlanned && errors.Is(err, kv.ErrFenced) { // The outcome is unknown.
-		w.files.ReportFailedPublication(n.inode, err)
+	if isPlanned && errors.Is(err, kv.ErrFenced) {
 		return false, err
 	}
 	return err == nil, nil

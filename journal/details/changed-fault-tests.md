@@ -97,7 +97,7 @@ A second independent, model-made review covers the commits below. It found no lo
 | c8b85beb | A fence waits for each admitted write, and a new connection for all requests of the old one. Each write has its own `O_DSYNC` description. Overlapping writes are no longer ordered; the client never abandons a write on a connection that it keeps. Requests, options and buffers are bounded. `TestNBDServerConfirmsNoFailedWrite` passes |
 | c0b14fbd, d52c5c2d | Each writer clones the record, which drops the content revision, and a restore encodes each inode again. `TestContentLockHidesNoLinkAndNoLaterWrite` is new. A temporary test on three mounts compared reads, mappings, sizes and link counts with a model after 2,439 random overwrites, truncations, punches, appends, mapped stores, links and unlinks, without faults |
 | 20e66175, 193737fc | The cursor under a second merger, a copy, a repair and fsck, and a state without one. A converted volume keeps its layout and superblock |
-| 645eaf1e, cffb53c7 | Each way to subscribe probes the creator or recalls its lock. A temporary test confirmed that for an open with `O_WRONLY` and `O_APPEND` |
+| 645eaf1e, cffb53c7 | Each way to subscribe probes the creator or recalls its lock. A temporary test confirmed that for an open with `O_WRONLY` and `O_APPEND`. The review missed that a fenced truncation failed the handles of the next incarnation, which 4def0f1b fixes |
 | 2de47c7c, 8259328b, 3e5fc3ca | Conditions of each commit, and races with a recall, a cancellation and a reload |
 | c88ca39c, 3ec0ca15, 81486401 | The diffs only |
 

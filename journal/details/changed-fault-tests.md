@@ -110,4 +110,33 @@ A second independent, model-made review covers the commits below. It found no lo
 | 193737fc | `TestWritesUseFreeSpaceBesideACompaction` has 4 MiB more disk | Same: the new member slots take those |
 | 1d93aafc | The checker accepts a mark after `EDQUOT` and a failed close | Same: that close needs a fault of its own |
 | 99965c10 | One case of `TestParentThatTheNodeCannotCorrectIsRefused` uses a covered mount point | Required, since the long path now works. It needs root |
-| c25fcad8 | The simulation allows the first step of a hole punch on a small volume | **Weaker**, together with a new sentence in `docs/posix.md`. It has no control run on ext4 |
+| c25fcad8 | The simulation allows the first step of a hole punch on a small volume | Weaker than before, together with a new sentence in `docs/posix.md`, but [ext4 does the same](#control-for-the-hole-punch) |
+
+## Control for the hole punch
+
+On ext4, zeroing is not atomic for a reader, and a punch or `ZERO_RANGE` that fails with `ENOSPC` can have a partial effect. Each column is one run on Linux 7.3,
+on a loop-mounted image of 160 MiB with 4 KiB blocks, with buffered I/O and default mount options.
+
+- **Readers.** For 2 s, one process writes and syncs 256 KiB, and then zeroes 200,000 bytes at offset 1,000. Another reads that range with one `pread`.
+  A shared counter excludes each read that overlaps the write.
+- **Full volume.** 1,500 files of 64 KiB have holes at blocks 1, 3 and 5, so that their four extents fill the inode. Another file takes all free space.
+  Each file then gets one call for a whole block and 100 bytes on either side, which splits an extent, and the range is read back.
+  `PUNCH_HOLE` covers block 9. After another fill, `ZERO_RANGE` covers block 12, and after a third, 1 MiB from within block 14.
+
+| Case | Default features | `bigalloc`, 64 KiB clusters |
+|---|---|---|
+| Reads beside `PUNCH_HOLE` with both old bytes and zeros | 102 of 324 | 226 of 1,105 |
+| The same beside `ZERO_RANGE` | 359 of 664 | 403 of 1,220 |
+| `PUNCH_HOLE` fails with `ENOSPC` | 681 of 1,500, each partly zeroed | 1,449 of 1,500, each partly zeroed |
+| `ZERO_RANGE` within the file fails | 0 of 1,500 | 0 of 1,500 |
+| `ZERO_RANGE` past the end fails with `ENOSPC` | All 1,500, without an effect on the data | The same |
+| The same from the start of block 14, in a later run | All 1,500, and each had zeroed the existing data of its range | No result: that run exceeded its timeout |
+
+The triggers differ: the ext4 punch needs a block for the extent tree, and leasefs needs blocks for a copy of the last chunk.
+The later run repeated the other counts of the full volume exactly. The control does not show that ext4 fails as often as leasefs.
+
+## The fenced truncation
+
+4def0f1b fails only the handles that were open before a fenced truncation. `TestFencedTruncatingOpenFailsOnlyEarlierWriters` fails with that commit reverted,
+and on a mutant that fails no handle. No caller's hook runs between a fenced commit's release of the inode's mutex and the failure of the handles.
+The test therefore pauses the open after a conflict of its commit. The next attempt gets `ErrFenced`, and takes the same branch.

@@ -1,4 +1,4 @@
-Status: a record of two independent checks of 0.6.0, up to 821d2db and dde8cfa. Finds 9, 11 and 13 to 15 were open when each was written.
+Status: a record of three independent, model-made checks of 0.6.0, up to 821d2db, dde8cfa and d5f3639e. Finds 9, 11, 13 to 15 and 17 were open when each was written.
 
 # Checking the promises of 0.6.0
 
@@ -120,3 +120,78 @@ Each replacement is as strict as its predecessor, or the tested behavior is gone
 ## Not tested in the second check
 
 The list above still applies. This check also omitted etcd, a lost NBD link, `umount -f`, a node's death during its own reload, and a full volume.
+
+# Third check: the speed changes
+
+A model that wrote none of the product's code made this check and classified its reports. It covers the changes since 48df01a1: the read cache, the content lock,
+the NBD server, `O_TRUNC` in one commit, early disk writes, the search at a close, lock hand-over, directory exchanges and the Raft transport.
+The final code is d5f3639e, and ea120b46 has the product code of e72fe127. Up to five clusters shared four cores, at load averages of 140 to 310, so no latency here is a measurement.
+No run lost saved data or returned old file content.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1, P2 and P4, with cached and mapped readers | Rewriters, histories, fault matrix | Held |
+| P3, and the paths after renames and exchanges | Rewriters, histories | Held. `getcwd` was old only on a paused node that had lost its lease (W12) |
+| P5 | Histories; the matrix without a quorum | Held |
+| Advisory locks exclude, and order their holders' writes | Rewriters, histories, databases | Held |
+| No consumer accepts a partial output | Fault matrix, Snakemake and samtools | Held, apart from find 16 |
+| A lost NBD connection resumes unless the node was fenced | Rewriters | Held. Resets and a stall of 13 s gave no error |
+| Jobs continue across a reload | Rewriters; 13 jobs across reloads of all nodes and restarts of all replicas | No job failed |
+| Calls wait only as long as documented | Histories | **Find 17** |
+
+## Rewriters
+
+This new workload has six files of 320 KiB, with a version in each page. A random node rewrites each through `dd`, `cp`, `cp -p`, `tar`, `rsync`, redirections, a mapping or a directory exchange,
+and others link it or set its access time. All nodes use `read`, `cat`, `stat`, and new and kept mappings and descriptors. No page may be older than the last acknowledged version.
+Beside them run a shared log, directory renames with `getcwd`, and, from the second run of e72fe127, two contended `flock` files with shared, non-blocking and cancelled requests.
+As a control, a build whose read cache ignores the content revision gave 1,973 wrong reads in 22 s.
+
+| Commit | Nodes | Faults | Events | Reports |
+|---|---|---|---|---|
+| d28181b0 | 3 | 6: kill, pause, partition, leader's death, reloads | 8,416 | None |
+| d28181b0 | 3, on NBD | 5: resets of the link, its stall, a stall until after a fence, the server's death, failing writes | 5,220 | None |
+| e72fe127 | 4, on etcd | 8, with 3 reloads | 9,091 | None. One reload took 26 s while the whole cluster was slow |
+| e72fe127 | 5 | 9, with 4 reloads | 20,455 | None |
+| ea120b46 | 48, on 32 shared cores | 5: kill, leader's death, pause, reload, partition | 31,833 | 3 old results of `getcwd` (W12) |
+| d5f3639e | 3, on NBD | The 5 NBD faults, and a reload | 10,956 | None |
+| d5f3639e | 4 | 7, with 2 reloads | 10,680 | 1 short file, see below |
+| d5f3639e | 4 | 7, with 1 reload | 15,265 | None |
+
+The history attributes the short file to the workload. A fence failed the `rm tmp` after an `ln -f tmp ref`, and the reader overlapped the next `cat > tmp`, which then truncates the published inode.
+The remaining link was inferred, not observed. The last run removes `tmp` first. Every run passed `fsck --checksums`, and no acknowledged append was lost or repeated.
+
+## Histories
+
+All runs have overlapping faults. Those with six nodes run only the workloads for locks, appends, overwrites and sizes, at three times the rate. The self-test ran for seed 21.
+
+| Commit | Seed | Variant | Faults | Calls | Reports |
+|---|---|---|---|---|---|
+| d28181b0 | 21 | 3 nodes | 22 | 222,206 | 2 `EIO` |
+| d28181b0 | 22 | etcd | 20 | 186,195 | 4 `EIO`; 1 `FIONREAD` on a dead node (W2); find 16; 136 slow calls (find 17) |
+| e72fe127 | 22 | etcd, with no other cluster of this check for most of the run | 20 | 266,419 | 3 `EIO`; 39 slow calls (find 17) |
+| e72fe127 | 23 | 6 nodes | 17 | 103,393 | None |
+| d5f3639e | 24 | 3 nodes | 19 | 230,837 | 3 `EIO`; find 16 |
+| d5f3639e | 25 | 6 nodes | 16 | 114,571 | 1 `EIO` |
+
+Each `EIO` reached a healthy node right after the fence of another, and its log reports a marked file for that moment.
+
+## Fault matrix and ordinary programs
+
+- **Matrix.** On d5f3639e, a user's jobs met six faults twice each: a pause, a partition, a kill after a reload, a kill of all daemons, a lost quorum and a paused NBD server.
+  The 36,634 events have no violation and no accepted partial file. Neither has a run with a killed node on d28181b0.
+- **Databases.** SQLite, LMDB, `numpy.memmap` and locked counters lost or repeated none of 2,615 acknowledged transactions on d28181b0, and none of 4,082 on d5f3639e.
+  In each run, one LMDB commit got `EIO` after another node's fault, and its file was marked.
+- **Snakemake, samtools and SQLite jobs** ran on d28181b0 and d5f3639e. A pause of 30 s with a fence failed only the five jobs of that node, and no result was wrong.
+
+## Finds
+
+| | Find | State |
+|---|---|---|
+| 16 | `fstat` of a marked log counts its unreadable byte. If another node then appends, a read of that size succeeds and ends one byte into the new record. The `close` still gives `EIO`. Three calls in sequence reproduce it | Listed in E48 |
+| 17 | On etcd, under overlapping faults and overload, renames waited for up to 170 s, and up to 130 s in the repetition. E33 states 90 s. The longest returned only after the faults had ended, and no result was wrong. In one dump, nine goroutines waited for a mutex in `tryFollowRename` | **Open.** The cause was not traced. The second check saw 127 s on the bundled store, whose runs had no slow call here |
+
+## Not tested in the third check
+
+Separate machines, other kernels, reservations, power loss, upgrades, restores, containers and a full store remain untested. etcd and 48 mounts did not run on d5f3639e.
+This check also omitted eviction from a full read cache, striped NBD, read errors of the NBD server's disk, `umount -f`, traced callers, a killed watchdog, a node's death during a reload,
+and 12 of the matrix's 18 faults. P4 was again checked only through contents and checksums. Each fault ran only a few times.

@@ -12,3 +12,62 @@ One machine with 32 cores runs out of CPU in the nodes and the load generator, s
 The smallest cluster that answers them is the user's 48 nodes, with the 3 replicas and 12 disk servers of the earlier figures.
 
 One further question needs a machine that runs nothing else, because 500 nodes take all of `fs.aio-max-nr`: do 500 mounts start, publish and survive the leader's and 125 nodes' deaths?
+
+## 48 machines
+
+The rig and flags are those of the manual. Each node read 41.7 MB/s from eight shared files of 512 MiB, in calls of 1 MiB. No run had an error or a wrong answer.
+Each series had other VMs, and they differ more than the versions do. The peak offers 15,000 files/s, and overloaded every time.
+
+| Series | Commit | Saturated files/s (writer p99, ms) | Peak, files/s | Steal time |
+|---|---|---|---|---|
+| 1 | 42957d4e | 7,725 (754) | 6,222 | The leader 33%, nodes up to 62% |
+| 2, with 45 of 48 reports | 299af43d | 12,514 (317) | 8,396 | Replicas up to 6% |
+| | b0b4955 | 7,959 (676) | 6,511 | Replicas up to 31% |
+| 3 | d28181b0 | 16,624 (283); 18,012 (222); 16,256 (274) | 14,714; 13,415; 12,965 | Replicas up to 22%, nodes 56% |
+| | b0b4955 | 12,447 (422); 16,379 (289); 18,711 (233) | 14,319; 14,824; 14,261 | Replicas up to 23%, nodes 58% |
+
+Series 2 suggested a gain of 1.6 times. That was a wrong guess from one pair: series 3 shows none, and at the peak d28181b0 lost two of three pairs.
+The handover from a leader with steal time may remove the worst runs, which is unproven. Only the newer version encrypts NBD.
+
+The limit is latency, not the leader's CPU, which used 1.25 cores in series 1. The kernel holds a directory's lock during an unlink's commit, and one directory gets 16% of the files.
+In series 1 that predicts 210 creates/s on a node that made 213; see [the options](decisions/kernel-requests.md). A node on a slow host falls behind first, and sets the p99.
+At the peak of series 3, one node's reads waited 7.3 ms to be sent and then took 4.6 ms. Its commits waited 2.8 ms and took 10.
+Nobody has yet moved the large reads to nodes that do not publish, which would tell the network's share from the node's.
+
+## 48 mounts on one machine
+
+Three alternating runs each, on a machine that ran nothing else. Each row gives the commit's figures, and then those of b0b4955.
+
+| Commit | Saturated files/s | 4,500 offered, writer p99 in ms | Steal, cores |
+|---|---|---|---|
+| 21fb87d1 | 5,489; 3,930; 4,246 against 2,017; 3,789; 3,953 | Overloaded three times, against 49; 1,450; 160 | 4 to 15, so the rates mean nothing |
+| 8756945b, with paced close searches | 5,479; 6,632; 7,007 against 5,852; 9,216; 9,512 | 34; 23; 20 against 38; 23; 20 | 0.5 to 6 |
+| d5f3639e | In the manual | In the manual | 0.8 to 5 |
+
+The tail at 4,500 was worse at d5f3639e than at 8756945b, on another host. That was not traced; the polling of d25615b8 lies between them.
+Further figures of d5f3639e against b0b4955, for Go's `src/net` and `src/go`:
+
+| Load | d5f3639e | b0b4955 |
+|---|---|---|
+| `ls -lR` on another mount, s | 1.5; 1.7; 1.5 | 1.4; 1.4; 1.6 |
+| `tar -c`, s | 0.9; 1.0; 2.0 | 0.8; 0.8; 0.8 |
+| `rm -rf`, s | 2.4; 2.5; 2.1 | 2.2; 2.2; 2.3 |
+| 500 times `echo y > EXISTING`, s | 1.7; 1.7; 1.6 | 2.0; 2.3; 2.2 |
+| `bench overwrite`, writes/s | 346; 302; 338 | 302; 277; 322 |
+| `bench append`, p99.9 in ms | 49; 92; 50 | 41; 45; 42 |
+
+The cheaper search at a close did not help a shell with 1,000 open outputs, although it helped another program with as many. The cause is unknown.
+
+## 500 mounts on one machine
+
+`test/cmd/nodescale` ran once at d4702934, on 32 cores. The nodes started in 7.4 s. There was no error or wrong answer, and no live node was fenced.
+One generator process reached 3,460 of 5,000 offered files/s. The probes overloaded the cluster without any fault, so they do not measure the stall of a fault:
+
+| Killed | Longest publication, s | Longest append, s |
+|---|---|---|
+| Nothing | 8.3 | 17 |
+| The leader | 5.8 | 17 |
+| 125 nodes | 12 | 21 |
+| Both | 58 | 67 |
+
+A second run at d5f3639e, with `-rate 4 -probe-interval 2s`, had not ended after 200 s, and its output was lost. The first had taken about as long. It is unknown whether it hung.

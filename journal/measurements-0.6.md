@@ -70,4 +70,7 @@ One generator process reached 3,460 of 5,000 offered files/s. The probes overloa
 | 125 nodes | 12 | 21 |
 | Both | 58 | 67 |
 
-A second run at d5f3639e, with `-rate 4 -probe-interval 2s`, had not ended after 200 s, and its output was lost. The first had taken about as long. It is unknown whether it hung.
+Two runs at d5f3639e used `-rate 4 -probe-interval 2s`. The first had not ended after 200 s, and its output was lost.
+In the second, on a host that withheld 15% of the CPU time, the nodes started in 21 s, and the generator reached 1,493 of 2,000 files/s.
+The longest probe took 0.17 s without a fault, 2.0 s after the leader's death and 4.1 s after that of 125 nodes, with no error or false fence.
+**The last phase, which kills both, had not ended after 160 s,** and 7,000 threads were runnable. No profile was taken, so the cause is unknown (E61).

@@ -19,16 +19,45 @@ const layoutFileCount, layoutFileBytes = 16, 300 << 10
 
 func (v *nbdVolume) writeLayoutFiles() {
 	node := v.startNode("a")
-	for index := range layoutFileCount {
-		testfs.WriteFile(v.t, fmt.Sprint(node.mount, "/", index), testfs.GenerateBytes(index, layoutFileBytes))
-	}
+	v.layoutContents = v.writeToAllStripes(node.mount+"/", 0, layoutFileCount, layoutFileBytes)
 	node.Terminate()
 }
 
 func (v *nbdVolume) requireLayoutFiles() {
-	node := v.startNode("a")
-	for index := range layoutFileCount {
-		testfs.RequireContent(v.t, fmt.Sprint(node.mount, "/", index), testfs.GenerateBytes(index, layoutFileBytes))
+	requireNumberedFiles(v.t, v.startNode("a").mount+"/", v.layoutContents)
+}
+
+// writeToAllStripes writes at least minFileCount files, named pathPrefix and an index, and continues until each stripe
+// has a block of them. A fixed count does not ensure this, because a node uses its claimed areas in random order.
+func (v *nbdVolume) writeToAllStripes(pathPrefix string, firstSeed, minFileCount, fileBytes int) (contents [][]byte) {
+	writtenBlocks := map[string]bool{}
+	hasWrittenBlock := func(diskPath string) bool {
+		data, err := os.ReadFile(diskPath)
+		require.NoError(v.t, err)
+		for block := range slices.Chunk(data, disk.BlockSize) {
+			if writtenBlocks[string(block)] {
+				return true
+			}
+		}
+		return false
+	}
+	for remainingPaths := v.listDiskPaths(); len(remainingPaths) > 0; {
+		content := testfs.GenerateBytes(firstSeed+len(contents), fileBytes)
+		testfs.WriteFile(v.t, fmt.Sprint(pathPrefix, len(contents)), content)
+		for block := range slices.Chunk(content, disk.BlockSize) {
+			writtenBlocks[string(block)] = true
+		}
+		if contents = append(contents, content); len(contents) >= minFileCount {
+			remainingPaths = slices.DeleteFunc(remainingPaths, hasWrittenBlock)
+		}
+	}
+	return contents
+}
+
+func requireNumberedFiles(t *testing.T, pathPrefix string, contents [][]byte) {
+	require.NotEmpty(t, contents)
+	for index, content := range contents {
+		testfs.RequireContent(t, fmt.Sprint(pathPrefix, index), content)
 	}
 }
 
@@ -163,11 +192,11 @@ func TestAcceptedDamageDoesNotCoverLaterFiles(t *testing.T) {
 	volume := createRecoveredVolume(t, 6)
 	volume.restartWithDisks(append(volume.listDiskPaths()[:4], volume.createStripeFile(), volume.createStripeFile())...)
 	require.Contains(t, volume.run("migrate", "--stripes", "--accept-data-loss").RequireSuccess(t), "stripes [4 5]")
-	node, content := volume.startNode("a"), testfs.GenerateBytes(layoutFileCount, 8<<20)
-	testfs.WriteFile(t, node.mount+"/new", content)
+	node := volume.startNode("a")
+	contents := volume.writeToAllStripes(node.mount+"/new", len(volume.layoutContents), 1, 8<<20)
 	node.Terminate()
 	volume.exchangeLastStripes()
 	volume.requireRefusedMount("a", "stripes [4 5] of 6")
 	volume.exchangeLastStripes()
-	testfs.RequireContent(t, volume.startNode("a").mount+"/new", content)
+	requireNumberedFiles(t, volume.startNode("a").mount+"/new", contents)
 }

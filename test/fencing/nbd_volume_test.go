@@ -43,6 +43,8 @@ type nbdVolume struct {
 	servers []*stripeServer
 	// fencedServers are listed in the agent's option server.
 	fencedServers []*stripeServer
+	// layoutContents has the content of each file of writeLayoutFiles.
+	layoutContents [][]byte
 }
 
 func createNBDSite(t *testing.T) nbdSite {

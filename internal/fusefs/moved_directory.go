@@ -31,6 +31,7 @@ const (
 	// timed, so that a pause of this node uses up only one.
 	moveAttemptCount = 20
 	// removalAttemptCount applies to a call that often holds such a lock: a rename, a removal, or another change that needs no "..".
+	// It does not apply while the kernel stack of the call shows a path walk.
 	removalAttemptCount = 3
 	// moveLookupTimeout applies to each component of a path, so that it does not limit the depth.
 	moveLookupTimeout = 50 * time.Millisecond
@@ -174,8 +175,12 @@ func (o *operations) moveDentry(ctx context.Context, thread uint32, node, inode 
 			break
 		}
 		// A slow change holds kernel locks without waiting for this caller, so that is no deadlock.
-		if failure == nil || !o.runningChanges.hasOlderThan(attemptStart) {
+		if mayHoldLock || !o.runningChanges.hasOlderThan(attemptStart) {
 			attemptCount--
+		}
+		// A call takes its locks after its path walks, so the attempt has failed for another call's lock, or for lack of CPU.
+		if mayHoldLock && !dcache.IsOwnThread(thread) && o.server.proc.IsWalkingPath(thread) {
+			attemptCount, mayHoldLock = moveAttemptCount, false
 		}
 	}
 	return false, failure

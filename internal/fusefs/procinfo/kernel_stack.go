@@ -20,3 +20,9 @@ func (r *Reader) IsCheckingPermission(thread uint32) bool {
 	frames, _ := r.readBlockedStack(thread)
 	return hasFrame(frames, "fuse_permission")
 }
+
+// IsWalkingPath reports whether thread is known to wait in the resolution of a path, before the lookup of its last component.
+func (r *Reader) IsWalkingPath(thread uint32) bool {
+	frames, _ := r.readBlockedStack(thread)
+	return hasFrame(frames, "link_path_walk")
+}

@@ -13,6 +13,12 @@ The smallest cluster that answers them is the user's 48 nodes, with the 3 replic
 
 One further question needs a machine that runs nothing else, because 500 nodes take all of `fs.aio-max-nr`: do 500 mounts start, publish and survive the leader's and 125 nodes' deaths?
 
+Later questions, for [the table of where the time goes](where-the-time-goes.md):
+
+3. With 40 million files on 48 machines, what do the writers wait for, and why are the last machines last?
+4. What does a leader's or a node's death cost near the peak?
+5. What limits one Raft group on 500 separate machines, and does E61 need a shared CPU?
+
 ## 48 machines
 
 The rig and flags are those of the manual. Each node read 41.7 MB/s from eight shared files of 512 MiB, in calls of 1 MiB. No run had an error or a wrong answer.

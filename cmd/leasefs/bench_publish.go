@@ -38,6 +38,7 @@ func newBenchPublishCommand() *cobra.Command {
 	addSizesFlags(flags, &workload.Sizes, workload.Sizes)
 	flags.Float64SliceVar(&values.rates, "rate", nil, "open-loop `rates` in files/s over all mounts, one run each (default: closed loop)")
 	flags.DurationVar(&values.p99Limit, "search-p99", 0, "search from --rate for the highest rate with both p99 within this limit")
+	flags.IntVar(&workload.FileCount, "files", 0, "publish this many files on each mount, instead of running for --warmup and --duration")
 	flags.IntVar(&workload.WorkerCount, "workers", 0, "threads per mount (default: 32 in an open loop, 4 in a closed loop)")
 	flags.IntVar(&workload.DirectoryCount, "directories", workload.DirectoryCount, "number of shared directories")
 	flags.Float64Var(&workload.Skew, "skew", workload.Skew, "Zipf exponent of the directory choice; 0 is uniform")

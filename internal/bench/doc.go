@@ -19,6 +19,8 @@
 // waiting time counts as a lower bound. --search-p99 bisects to 5%, and a rate passes if both p99 are within the limit, with no
 // failure or missed arrival.
 //
+// With --files, each mount publishes that many files and stops. Its series in the JSON report ends at the second in which it finished.
+//
 // Across machines, each process has the same options except the mount and --peer-index, and --rate is the total. The writer names each
 // file over TCP to a peer, which reads it and returns its own latency, so clocks need not agree. That port has no authentication.
 //

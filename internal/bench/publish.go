@@ -14,6 +14,9 @@ import (
 type Publish struct {
 	// Rate is the total Poisson arrival rate in files/s. 0 selects a closed loop.
 	Rate float64
+	// FileCount, if positive, is the number of files that each mount publishes in a closed loop. The whole
+	// run is then measured, and Warmup and Duration do not apply.
+	FileCount int
 	// WorkerCount is the number of threads per mount. 0 selects the default for the kind of loop.
 	WorkerCount int
 	Sizes       Sizes
@@ -65,6 +68,8 @@ func (Publish) getName() string { return "publish" }
 func (p Publish) validate() error {
 	return errors.Join(p.Sizes.validate(), p.Cold.validate(), checkRequirements(
 		requireRange("rate", p.Rate, 0, 1e8),
+		requireAtLeast("files", p.FileCount, 0),
+		requirement{p.FileCount == 0 || (p.Rate == 0 && p.ListerCount == 0), "files cannot be combined with a rate or listers"},
 		requireRange("workers", p.WorkerCount, 0, maxThreadCount),
 		requireAtLeast("directories", p.DirectoryCount, 1),
 		requireAtLeast("skew", p.Skew, 0),
@@ -120,7 +125,11 @@ func (p Publish) execute(ctx context.Context, current *run) error {
 	if err != nil {
 		return err
 	}
-	err = current.runTimed(func(measured window) error { return state.generateLoad(ctx, measured, workers) })
+	if p.FileCount > 0 {
+		err = state.generateLoad(ctx, window{readClock(), unbounded}, workers)
+	} else {
+		err = current.runTimed(func(measured window) error { return state.generateLoad(ctx, measured, workers) })
+	}
 	if !current.Keep {
 		state.deleteRemainingFiles(workers)
 	}

@@ -292,3 +292,20 @@ func TestPublishReadsLaterAndUsesColdFiles(t *testing.T) {
 	result, _ := Run(t.Context(), options, workload)
 	require.Contains(t, fmt.Sprint(result.Failures), "do not repeat its name")
 }
+
+func TestPublishStopsAtItsFileCount(t *testing.T) {
+	workload := DefaultPublish()
+	workload.FileCount = 50
+	options := newTestOptions(t, 3)
+	options.Warmup, options.Duration = time.Hour, time.Hour
+	result := requireCleanRun(t, options, workload)
+	require.EqualValues(t, 150, result.GetOperation(OperationRead).Count)
+	require.Len(t, result.GetOperation(OperationWrite).Mounts, 3)
+	for _, mount := range result.GetOperation(OperationWrite).Mounts {
+		require.EqualValues(t, 50, mount.Count)
+	}
+
+	workload.Rate = 100
+	_, err := Run(t.Context(), options, workload)
+	require.ErrorContains(t, err, "files cannot be combined with a rate")
+}

@@ -144,7 +144,8 @@ func (w *publishWorker) drawArrival() arrival {
 func (w *publishWorker) publishFiles(ctx context.Context) {
 	for {
 		next := w.drawArrival()
-		if next.scheduled >= w.measured.end || !w.sleepUntil(ctx, next.scheduled) {
+		isComplete := w.FileCount > 0 && next.Sequence > uint64(w.FileCount)
+		if isComplete || next.scheduled >= w.measured.end || !w.sleepUntil(ctx, next.scheduled) {
 			return
 		}
 		start := readClock()

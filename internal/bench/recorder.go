@@ -162,7 +162,7 @@ var overloadGracePeriod = time.Second
 // recordIfMissed reports whether it is too late to start an arrival. If so, the arrival is counted
 // as missed, with its waiting time as its latency.
 func (o *operationRecorder) recordIfMissed(mountIndex int, scheduled, now time.Duration) bool {
-	if now <= o.window.end+overloadGracePeriod {
+	if now-overloadGracePeriod <= o.window.end {
 		return false
 	}
 	o.recorder.update(func(result *Result) {

@@ -195,3 +195,13 @@ func TestWriteWithoutReplyWaitsForFence(t *testing.T) {
 	}
 	c.requirePublication("after the restart")
 }
+
+func TestPopulateOnAStoppedNode(t *testing.T) {
+	c := startCluster(t)
+	c.processes["node"][1].Terminate()
+	c.processes["node"] = c.processes["node"][:1]
+	harness.RunProgram(t, nil, "./rig", "populate", "1", c.hostFile, c.directory, "--files=10").RequireSuccess(t)
+	paths, err := filepath.Glob(c.getPath(0, "populated-1/*/*/*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 10)
+}

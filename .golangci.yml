@@ -237,6 +237,13 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/subscription$
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/wait$
+        vfs-cacheless:
+          files: ["**/internal/vfs/cacheless/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/vfs$
+            - github.com/leasefs/leasefs/internal/vfs/kernelcopy$
         vfs-admission:
           files: ["**/internal/vfs/admission/*.go", "!$test"]
           list-mode: strict

@@ -21,6 +21,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -115,7 +116,7 @@ func (c *cluster) buildConfig(h *host) membership.Config {
 }
 
 func (c *cluster) startNode(h *host) *vfs.FileSystem {
-	fs, err := vfs.Start(c.t.Context(), vfs.Config{Membership: c.buildConfig(h), Volume: c.volume, Disk: &c.disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+	fs, err := vfs.Start(c.t.Context(), vfs.Config{Membership: c.buildConfig(h), Volume: c.volume, Disk: &c.disk, Kernel: cacheless.Kernel{}, WallClock: time.Now})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)

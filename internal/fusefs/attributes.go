@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 )
 
 // inodeCapacity is what statfs reports for inodes, which take no space on the disk.
@@ -53,10 +54,10 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	} else if stat != nil { // It must need no kernel lock, as followMove would.
 		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
 		if thread := in.Pid; err == nil && inode == in.NodeId {
-			err = o.fs.PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {
+			err = o.fs.GetKernelCopies().PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {
 				current := readKernelCopy(stat.path)
 				return current.size, current.device == o.server.device.Number && current.inode == inode
-			}, vfs.OwnStat{Returned: stat.returned, IsWaitingForPage: func() bool { return o.server.proc.IsWaitingForPage(thread) }})
+			}, kernelcopy.OwnStat{Returned: stat.returned, IsWaitingForPage: func() bool { return o.server.proc.IsWaitingForPage(thread) }})
 		}
 		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)

@@ -36,7 +36,7 @@ var requestFunctions = map[uint32]string{
 // watchCall precedes the reply to a request in requestFunctions, for inode.
 func (s *Server) watchCall(ctx context.Context, header *fuse.InHeader, inode uint64) {
 	thread, opcode, unique := header.Pid, header.Opcode, header.Unique
-	s.operations.fs.WatchCall(inode, func() kernelcall.Inspector {
+	s.operations.fs.GetKernelCopies().WatchCall(inode, func() kernelcall.Inspector {
 		inspect := s.proc.WatchCall(ctx, thread, requestFunctions[opcode])
 		isLaterRequest := func(other uint64) bool {
 			caller, _, isRunning := s.device.FindCaller(other)

@@ -19,7 +19,7 @@ func (o *operations) runChange(cancel <-chan struct{}, c retry.Change, apply fun
 func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(procinfo.Call) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
 	inode := o.getInode(header.NodeId)
 	if inode == header.NodeId { // A second node id has a lock of its own.
-		o.fs.NoteInodeLockHolder(inode)
+		o.fs.GetKernelCopies().NoteInodeLockHolder(inode)
 	}
 	if o.server.directories.HasNode(header.NodeId) {
 		// The kernel would cache an ACL that it reads between the withdrawal and the commit.

@@ -211,7 +211,7 @@ func (s *Server) Activate(ctx context.Context, hasRaisedSizes bool) (refreshKern
 	refreshKernel, err = s.operations.fs.AdoptHandles(ctx)
 	for _, file := range s.operations.files.list() {
 		if file.ObserveExposure(&file.state); hasRaisedSizes {
-			file.NoteRaisedKernelSize()
+			file.GetKernelCopy().NoteForeignRaise()
 		}
 	}
 	s.sizeRaises.isInherited.Store(hasRaisedSizes)

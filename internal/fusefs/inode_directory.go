@@ -54,7 +54,7 @@ func (o *operations) tryLookUpByNumber(ctx context.Context, header *fuse.InHeade
 	attributes, err := o.fs.GetAttributesForRefresh(ctx, out.NodeId)
 	if out.Attr = o.convertAttributes(&attributes); out.IsDir() {
 		return true, unix.EISDIR // The kernel would move its only dentry here.
-	} else if o.fs.NeedsSizeCheck(&attributes) {
+	} else if o.fs.GetKernelCopies().NeedsSizeCheck(&attributes) {
 		o.server.device.InvalidateInode(out.NodeId)
 	}
 	return true, err

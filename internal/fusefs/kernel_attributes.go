@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 )
 
 // The kernel keeps its own copy of each file's attributes, and no notification sets them. This process
@@ -32,12 +33,12 @@ func (s *Server) describeKernelCopy(file *vfs.Attributes) kernelCopy {
 // The kernel seeks to its own size. It ignores this reply if it has applied another since the request,
 // although that one may be older. The invalidation makes it ignore all of them instead.
 func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, file *openFile) (vfs.Attributes, error) {
-	file.StartInvalidatingCall(thread)
+	file.GetKernelCopy().StartInvalidatingCall(thread)
 	inode, _ := file.Identify()
 	call, isKnown := o.server.proc.ReadCall(ctx, thread)
 	var path string
 	if !isKnown || call.Number == unix.SYS_LSEEK {
-		file.NoteInodeLockHolder()
+		file.GetKernelCopy().NoteInodeLockHolder()
 		var release func()
 		if isKnown {
 			path, release = o.server.reopenPath(o.server.proc.GetDescriptorPath(thread, call.GetDescriptor()), inode)
@@ -52,8 +53,8 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 		o.server.device.InvalidateInode(inode)
 	}
 	attributes, err := o.fs.GetAttributes(ctx, inode)
-	if err == nil && (o.fs.NeedsSizeCheck(&attributes) || (isSeek && readKernelCopy(path).size < attributes.Size)) {
-		_, err = o.fs.SetKernelSize(ctx, &attributes, isSeek)
+	if err == nil && (o.fs.GetKernelCopies().NeedsSizeCheck(&attributes) || (isSeek && readKernelCopy(path).size < attributes.Size)) {
+		_, err = o.fs.GetKernelCopies().SetKernelSize(ctx, &attributes, isSeek)
 	}
 	if err == nil && isSeek {
 		err = updateKernelCopy(ctx, path, o.server.describeKernelCopy(&attributes))
@@ -79,23 +80,23 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 // A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
 // starts before the thread has run, its stat can return the size of that copy.
 func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) error {
-	return o.updateKernelCopyForUse(ctx, caller, file, func() vfs.AttributeUse {
+	return o.updateKernelCopyForUse(ctx, caller, file, func() kernelcopy.AttributeUse {
 		if dcache.IsOwnThread(caller) {
-			return vfs.UseInUpdate
+			return kernelcopy.UseInUpdate
 		} else if call, isKnown := o.server.proc.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
-			return vfs.UseWithoutSize
+			return kernelcopy.UseWithoutSize
 		} else if isKnown && call.IsStat() {
-			return vfs.UseInStat
+			return kernelcopy.UseInStat
 		}
-		return vfs.UseUnknown
+		return kernelcopy.UseUnknown
 	})
 }
 
-func (o *operations) updateKernelCopyForUse(ctx context.Context, caller uint32, file *vfs.Attributes, classify func() vfs.AttributeUse) error {
+func (o *operations) updateKernelCopyForUse(ctx context.Context, caller uint32, file *vfs.Attributes, classify func() kernelcopy.AttributeUse) error {
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
 	}
-	return o.fs.UpdateKernelCopy(ctx, file, classify, func(update vfs.KernelUpdate) (bool, error) {
+	return o.fs.GetKernelCopies().UpdateKernelCopy(ctx, file, classify, func(update kernelcopy.KernelUpdate) (bool, error) {
 		isCurrent, writerErr := o.applyAttributes(ctx, cmp.Or(update.Invalidator, caller), file, update)
 		if isCurrent {
 			return true, nil
@@ -111,7 +112,7 @@ func (o *operations) updateKernelCopyForUse(ctx context.Context, caller uint32, 
 
 // applyAttributes reports whether the kernel's mode and owner, and its size if update needs it, are those of file, or newer.
 // It reports false without an error if it finds no path to the file.
-func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, update vfs.KernelUpdate) (bool, error) {
+func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, update kernelcopy.KernelUpdate) (bool, error) {
 	needsSize := update.NeedsSize
 	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()

@@ -15,6 +15,8 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -46,13 +48,13 @@ func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
 	old := readKernelCopy(local.Name())
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
-		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now})
 		require.NoError(t, err)
 		require.NoError(t, fs.Close(ctx))
 		o := &operations{fs: fs, server: &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}}}
 
 		file := vfs.Attributes{Inode: old.inode, Size: 1, Mode: old.mode, UID: old.uid, GID: old.gid}
-		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, vfs.KernelUpdate{NeedsSize: func(uint64) bool { return true }})
+		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, kernelcopy.KernelUpdate{NeedsSize: func(uint64) bool { return true }})
 		require.ErrorIs(t, err, kv.ErrFenced)
 		require.False(t, isCurrent)
 	})
@@ -83,7 +85,7 @@ func createResizedFile(t *testing.T) *resizedFile {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = local.Close() })
 	v, old := memvolume.Format(t, 4), readKernelCopy(local.Name())
-	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = fs.Close(context.Background()) })
 	server := &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}, mountPoint: t.TempDir()}
@@ -107,7 +109,7 @@ func (f *resizedFile) putRecord(record meta.Inode) {
 
 // finishStat is the last step of a GETATTR that has read attributes.
 func (f *resizedFile) finishStat() error {
-	return f.updateKernelCopyForUse(f.t.Context(), uint32(os.Getpid()), &f.attributes, func() vfs.AttributeUse { return vfs.UseInStat })
+	return f.updateKernelCopyForUse(f.t.Context(), uint32(os.Getpid()), &f.attributes, func() kernelcopy.AttributeUse { return kernelcopy.UseInStat })
 }
 
 func TestStatFailsIfItsFileIsReclaimedDuringTheSizeUpdate(t *testing.T) {

@@ -161,7 +161,7 @@ func (s *Server) noteHeldLocks(r transport.Request) {
 	var nodes []uint64
 	switch header := r.GetHeader(); header.Opcode {
 	case transport.OpWrite:
-		s.operations.files.get(transport.CastPrefix[fuse.WriteIn](r).Fh).StartWriteRequest(header.Pid)
+		s.operations.files.get(transport.CastPrefix[fuse.WriteIn](r).Fh).GetKernelCopy().StartWriteRequest(header.Pid)
 	case transport.OpSetAttributes, transport.OpSetXattr, transport.OpRemoveXattr, transport.OpFsync, transport.OpFallocate, transport.OpLseek:
 		nodes = append(nodes, header.NodeId)
 	case transport.OpLink:
@@ -171,7 +171,7 @@ func (s *Server) noteHeldLocks(r transport.Request) {
 	}
 	for _, node := range nodes {
 		if node != 0 && s.operations.getInode(node) == node { // A second node id has a lock of its own.
-			s.operations.fs.NoteInodeLockHolder(node)
+			s.operations.fs.GetKernelCopies().NoteInodeLockHolder(node)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import "github.com/leasefs/leasefs/internal/fusefs/nodeid"
 func (o *operations) noteLockedFiles(thread uint32, dentries ...nodeid.Entry) {
 	for _, dentry := range dentries {
 		if inode := o.server.findLockedFile(thread, dentry); inode != 0 {
-			o.fs.NoteInodeLockHolder(inode)
+			o.fs.GetKernelCopies().NoteInodeLockHolder(inode)
 		}
 	}
 }

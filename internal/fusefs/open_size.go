@@ -11,11 +11,12 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 )
 
 const sizePollInterval = 100 * time.Microsecond
 
-// openSize implements vfs.KernelSize with an O_PATH descriptor, which no program can close.
+// openSize implements kernelcopy.KernelSize with an O_PATH descriptor, which no program can close.
 type openSize struct {
 	server  *Server
 	inode   uint64
@@ -26,7 +27,7 @@ type openSize struct {
 }
 
 // OpenKernelSize implements vfs.Kernel.
-func (s *Server) OpenKernelSize(ctx context.Context, opener uint32, inode uint64) vfs.KernelSize {
+func (s *Server) OpenKernelSize(ctx context.Context, opener uint32, inode uint64) kernelcopy.KernelSize {
 	attempt, cancel := context.WithTimeout(ctx, openerTimeout)
 	defer cancel()
 	results := make(chan *openSize)
@@ -118,22 +119,22 @@ func pollUntil(done <-chan struct{}, condition func() bool) {
 
 // prepareSizeReply precedes a program's GETATTR or LOOKUP reply with file. It reports whether the kernel must keep a lower size.
 func (o *operations) prepareSizeReply(ctx context.Context, header *fuse.InHeader, file *vfs.Attributes) (isLimited bool, err error) {
-	if !o.fs.NeedsSizeCheck(file) {
+	if !o.fs.GetKernelCopies().NeedsSizeCheck(file) {
 		return false, nil
 	}
-	if isLimited, err = o.fs.SetKernelSize(ctx, file, false); !isLimited {
+	if isLimited, err = o.fs.GetKernelCopies().SetKernelSize(ctx, file, false); !isLimited {
 		return false, err
 	} else if call, isKnown := o.server.proc.ReadCall(ctx, header.Pid); !isKnown || !call.IsStat() {
 		return true, nil
 	}
-	return o.fs.SetKernelSize(ctx, file, true)
+	return o.fs.GetKernelCopies().SetKernelSize(ctx, file, true)
 }
 
 // setSizeUnderDirectoryLock is prepareSizeReply for an entry, with a bounded wait. A GETATTR precedes any use of the size.
 func (o *operations) setSizeUnderDirectoryLock(file *vfs.Attributes) {
 	ctx, cancel := context.WithTimeout(context.Background(), retry.StallTimeout)
 	defer cancel()
-	if _, err := o.fs.SetKernelSize(ctx, file, false); err != nil || ctx.Err() != nil {
+	if _, err := o.fs.GetKernelCopies().SetKernelSize(ctx, file, false); err != nil || ctx.Err() != nil {
 		o.server.device.InvalidateInode(file.Inode)
 	}
 }

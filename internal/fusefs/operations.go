@@ -119,7 +119,7 @@ func (o *operations) convertAttributes(a *vfs.Attributes) fuse.Attr {
 // that is already in out, or else its inode number.
 func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
 	// The kernel holds a directory's lock. A second node id has no pages, and vfs prepares the reply to a LINK.
-	if err == nil && out.NodeId&nodeid.MovedBit == 0 && header.Opcode != transport.OpLink && o.fs.NeedsSizeCheck(&attributes) {
+	if err == nil && out.NodeId&nodeid.MovedBit == 0 && header.Opcode != transport.OpLink && o.fs.GetKernelCopies().NeedsSizeCheck(&attributes) {
 		o.setSizeUnderDirectoryLock(&attributes)
 	}
 	if err != nil {

@@ -38,7 +38,7 @@ func (s *Server) noteSizeRaises() uint64 {
 	count := s.state.GetSizeRaiseCount()
 	if count != r.notedCount.Load() {
 		for _, file := range s.operations.files.list() {
-			file.NoteRaisedKernelSize()
+			file.GetKernelCopy().NoteForeignRaise()
 		}
 		r.notedCount.Store(count)
 	}
@@ -94,7 +94,7 @@ func (s *Server) lowerSizeForWriter(ctx context.Context, file *openFile) error {
 	if err := s.waitForSizeRaise(ctx); err != nil {
 		return err
 	}
-	return file.LowerRaisedKernelSize(ctx)
+	return s.operations.fs.GetKernelCopies().UndoForeignRaises(ctx, file.GetKernelCopy())
 }
 
 // receiveInterrupt is forwardInterrupt, unless the watchdog's stop of the caller has caused the interrupt. The kernel sends no second one for a signal.

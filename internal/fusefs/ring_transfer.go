@@ -106,7 +106,7 @@ func (s *Server) describeRingWrite(ctx context.Context, file *openFile, header *
 	// The kernel sends no FLUSH for the close of a registered file, and its RELEASE follows the completion.
 	write.isSynchronous = slices.ContainsFunc(entries, func(e ringSubmission) bool { return e.isRegistered })
 	if !slices.ContainsFunc(entries, func(e ringSubmission) bool { return r.isAppendOf(e.submission) }) {
-		if size, isKnown := s.readKernelSize(ctx, header); isKnown && !file.TakeFormerSize(r.offset, size) {
+		if size, isKnown := s.readKernelSize(ctx, header); isKnown && !file.GetKernelCopy().TakeFormerSize(r.offset, size) {
 			write.placement = atOffset
 		}
 	}

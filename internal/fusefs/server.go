@@ -296,7 +296,7 @@ func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if header := e.request.GetHeader(); isTruncation(e.request) {
 		unique := header.Unique
 		interrupt := func() { s.device.Interrupt(unique, func(uint32) bool { return true }) }
-		defer s.operations.fs.StartTruncationRequest(s.operations.getInode(header.NodeId), interrupt)()
+		defer s.operations.fs.GetKernelCopies().StartTruncationRequest(s.operations.getInode(header.NodeId), interrupt)()
 	}
 	if s.waitForAbandoned(interruption(cancel), e.request, e.claim) != nil {
 		return fuse.EINTR

@@ -18,13 +18,14 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
 // suspendedKernel is a kernel before Linux 6.16 whose writeback is suspended until resumed is closed.
 type suspendedKernel struct {
-	vfs.CachelessKernel
+	cacheless.Kernel
 	resumed chan struct{}
 }
 
@@ -81,7 +82,7 @@ func TestTruncationBehindASlowAbandonedRequestIsNotInterrupted(t *testing.T) {
 	queueTruncationBehindAbandoned(t, 25*time.Second, func(server *Server, request transport.Request) {
 		ctx, interrupt := context.WithCancel(context.Background())
 		defer interrupt()
-		defer server.operations.fs.StartTruncationRequest(request.GetHeader().NodeId, interrupt)()
+		defer server.operations.fs.GetKernelCopies().StartTruncationRequest(request.GetHeader().NodeId, interrupt)()
 		if err := server.waitForAbandoned(ctx, request, &transport.ReplyClaim{}); err != nil {
 			violation = fmt.Errorf("truncation without a signal or a deadlock: %w", err)
 		}

@@ -47,7 +47,7 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 		p.pending = byteRange{}
 		p.mutex.Unlock()
 		s.device.InvalidatePageRange(inode, int64(expired.start), int64(expired.end-expired.start))
-		file.NoteExpiredPages()
+		file.GetKernelCopy().NoteExpiredPages()
 	})
 }
 
@@ -61,7 +61,7 @@ func (s *Server) isFillForSplice(ctx context.Context, file *openFile, thread uin
 	return isSplice
 }
 
-// restartSplice precedes the reply to a fill that has failed with vfs.ErrRefusedSplice. The kernel ignores the error of readahead.
+// restartSplice precedes the reply to a fill that has failed with kernelcopy.ErrRefusedSplice. The kernel ignores the error of readahead.
 func (o *operations) restartSplice(ctx context.Context, header *fuse.InHeader) {
 	if o.server.proc.IsReadingPage(ctx, header.Pid) {
 		outcome := make(chan error, 1)

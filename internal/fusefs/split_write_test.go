@@ -20,6 +20,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -54,7 +55,7 @@ func isSecondPieceANewCall(t *testing.T, first, second procSample) (isNewCall bo
 	synctest.Test(t, func(t *testing.T) {
 		isolateThreadsInBubble(t)
 		v, ctx := memvolume.Format(t, 16), t.Context()
-		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now})
 		require.NoError(t, err)
 		defer func() { assert.NoError(t, fs.Close(context.Background())) }()
 		server := &Server{proc: proc, device: transport.NewFakeDevice()}

@@ -64,7 +64,7 @@ type mappedFile struct {
 // trackStores precedes the first store to a mapping of inode, and requires the mutex of connectionHold.
 func (s *Server) trackStores(inode uint64) {
 	if s.stores.files.Get(inode) == nil {
-		s.stores.files.Set(inode, &mappedFile{File: storetime.NewFile(s.device.CopiesPagesForWriteback, func() { s.operations.fs.NoteStores(inode) })})
+		s.stores.files.Set(inode, &mappedFile{File: storetime.NewFile(s.device.CopiesPagesForWriteback, func() { s.operations.fs.GetKernelCopies().NoteStores(inode) })})
 	}
 }
 
@@ -83,7 +83,7 @@ func (s *Server) noteWritebackArrival(r transport.Request) {
 		s.stores.writebacks.Set(header.Unique, file)
 		file.NoteArrival(countWrittenPages(r))
 	} else {
-		s.operations.fs.NoteStores(s.operations.getInode(header.NodeId))
+		s.operations.fs.GetKernelCopies().NoteStores(s.operations.getInode(header.NodeId))
 	}
 }
 

@@ -58,7 +58,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	finishWrite := handle.StartWrite(in.LockOwner)
 	defer finishWrite()
 	handle.IdentifyWriter(in.LockOwner, func() uint32 { return o.server.proc.ReadProcessID(in.Pid) })
-	handle.StartWriteRequest(in.Pid)
+	handle.GetKernelCopy().StartWriteRequest(in.Pid)
 	options.ClearsPrivileges, options.Owner = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.LockOwner
 	if len(data) >= earlyReplyBytes {
 		options.Acknowledge = func() {

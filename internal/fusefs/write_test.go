@@ -21,12 +21,13 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
 // lockReportingKernel pretends that server has killed the holder of the first lost lock.
 type lockReportingKernel struct {
-	vfs.CachelessKernel
+	cacheless.Kernel
 	server *Server
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -45,7 +46,7 @@ func TestAbandonedJoinCannotCommitAfterItsRelease(t *testing.T) {
 		config := v.NewConfig(nil, nil)
 		config.Client = kv.NewClient(connection, "")
 		t.Cleanup(config.Client.Close)
-		fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+		fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now})
 		require.NoError(t, err)
 		defer func() { assert.NoError(t, fs.Close(t.Context())) }()
 		var expiry kv.Operation

@@ -7,7 +7,6 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/filereader"
-	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/lockrange"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/namespace"
@@ -24,10 +23,6 @@ type (
 	NameUse         = metacache.NameUse
 	DirectoryEntry  = dirpage.Entry
 	SendFunc        = filereader.SendFunc
-	AttributeUse    = kernelcopy.AttributeUse
-	KernelUpdate    = kernelcopy.KernelUpdate
-	KernelSize      = kernelcopy.KernelSize
-	OwnStat         = kernelcopy.OwnStat
 	AllocateOptions = filedata.AllocateOptions
 	LockObserver    = lockrange.Observer
 	StallPolicy     = txn.StallPolicy
@@ -38,17 +33,13 @@ type (
 	Scope           = namespace.Scope
 )
 
-// The values of NameUse, RenameMode and AttributeUse.
+// The values of NameUse and RenameMode.
 const (
 	NameRead         = metacache.NameRead
 	NameCreate       = metacache.NameCreate
 	NameRenameSource = metacache.NameRenameSource
 	NameRenameTarget = metacache.NameRenameTarget
 	NameRemove       = metacache.NameRemove
-	UseUnknown       = kernelcopy.UseUnknown
-	UseInStat        = kernelcopy.UseInStat
-	UseWithoutSize   = kernelcopy.UseWithoutSize
-	UseInUpdate      = kernelcopy.UseInUpdate
 	RenameReplace    = namespace.RenameReplace
 	RenameNoReplace  = namespace.RenameNoReplace
 	RenameExchange   = namespace.RenameExchange
@@ -61,14 +52,6 @@ var (
 	ErrRebound             = namespace.ErrRebound
 	ErrIncompleteFile      = completeness.ErrIncompleteFile
 )
-
-// ErrRefusedSplice is kernelcopy.ErrRefusedSplice.
-const ErrRefusedSplice = kernelcopy.ErrRefusedSplice
-
-// WithSpliceCheck is kernelcopy.WithSpliceCheck.
-func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context {
-	return kernelcopy.WithSpliceCheck(ctx, isSplice)
-}
 
 // WithStallPolicy is txn.WithStallPolicy.
 func WithStallPolicy(ctx context.Context, policy *StallPolicy) context.Context {

@@ -42,8 +42,3 @@ func (h *Handle) SubscribeForAppend(ctx context.Context, offset uint64) (isCurre
 	}
 	return !n.kernel.HasRefreshedToOtherSize(offset), nil
 }
-
-// TakeFormerSize is kernelcopy.File.TakeFormerSize.
-func (h *Handle) TakeFormerSize(offset, kernelSize uint64) bool {
-	return h.inode.kernel.TakeFormerSize(offset, kernelSize)
-}

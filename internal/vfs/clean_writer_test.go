@@ -228,7 +228,7 @@ func TestLockEndsOnceSplicedPagesHaveExpired(t *testing.T) {
 		writeByte(t, handle, true)
 		_, err := handle.ReadPages(t.Context(), 0, make([]byte, 4096))
 		require.NoError(t, err)
-		handle.NoteExpiredPages()
+		handle.GetKernelCopy().NoteExpiredPages()
 		time.Sleep(time.Second)
 		require.Zero(t, readRecord(t, v, inode).Writer)
 	})

@@ -36,9 +36,14 @@ func (h *Handle) BlockCloses() (unblock func()) {
 // StartTruncationWait acts as a release of the file's lock that waits for writeback.
 func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.kernel.StartTruncationWait() }
 
+// RefreshAfterOpen acts as the end of an OPEN request for a subscribed handle.
+func (h *Handle) RefreshAfterOpen(ctx context.Context) error {
+	return h.fs.kernelCopies.RefreshAfterOpen(ctx, h.GetKernelCopy())
+}
+
 // StartTruncationRequest acts as a truncating SETATTR that lasts until answer is called.
 func (h *Handle) StartTruncationRequest(interrupt func()) (answer func()) {
-	return h.fs.StartTruncationRequest(h.inode.GetNumber(), interrupt)
+	return h.fs.GetKernelCopies().StartTruncationRequest(h.inode.GetNumber(), interrupt)
 }
 
 // Truncate is SetAttributes for the size of the handle's file.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -52,7 +53,7 @@ func (f extensionFixture) extendFile(t *testing.T) {
 
 func (f extensionFixture) applyReply() {
 	f.kernel.size.Store(sizeAfterExtension)
-	f.local.NoteInodeLockHolder(f.inode)
+	f.local.GetKernelCopies().NoteInodeLockHolder(f.inode)
 }
 
 func (f extensionFixture) writeRemotely(ctx context.Context) error {
@@ -116,7 +117,7 @@ func TestWritebackAfterAnExtensionOmitsStoresBeyondTheOldEnd(t *testing.T) {
 		f.extendFile(t)
 		file, err := f.local.GetAttributes(t.Context(), f.inode)
 		require.NoError(t, err)
-		_, err = f.local.SetKernelSize(t.Context(), &file, false)
+		_, err = f.local.GetKernelCopies().SetKernelSize(t.Context(), &file, false)
 		require.NoError(t, err)
 		require.EqualValues(t, sizeBeforeExtension, f.kernel.Read(), "only a reply that changes the size drops the page")
 		require.NoError(t, f.mapped.WritePages(t.Context(), 0, page[:sizeAfterExtension]))
@@ -135,8 +136,8 @@ func TestZeroingAfterALimitedRaiseKeepsARemoteWrite(t *testing.T) {
 		file, err := f.local.GetAttributesForRefresh(t.Context(), f.inode)
 		require.NoError(t, err)
 		returned := make(chan struct{})
-		require.NoError(t, f.local.PrepareRefreshReply(t.Context(), &file, func() (uint64, bool) { return sizeAfterExtension, true },
-			vfs.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return false }}))
+		require.NoError(t, f.local.GetKernelCopies().PrepareRefreshReply(t.Context(), &file, func() (uint64, bool) { return sizeAfterExtension, true },
+			kernelcopy.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return false }}))
 		caller := new(stoppableCaller)
 		_, err = f.local.SetAttributes(t.Context(), f.inode, vfs.AttributeChange{Size: new(uint64(sizeAfterExtension)), Control: caller})
 		require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -25,7 +26,7 @@ func TestEachStatAfterARemoteResizeUpdatesTheKernelSize(t *testing.T) {
 			require.NoError(t, err)
 			file, err := local.GetAttributes(ctx, inode)
 			require.NoError(t, err)
-			require.NoError(t, local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(vfs.KernelUpdate) (bool, error) {
+			require.NoError(t, local.GetKernelCopies().UpdateKernelCopy(ctx, &file, func() kernelcopy.AttributeUse { return kernelcopy.UseInStat }, func(kernelcopy.KernelUpdate) (bool, error) {
 				updateCount++
 				return true, nil
 			}))
@@ -44,14 +45,14 @@ func TestFailedUpdateOfTheKernelSizeIsRepeated(t *testing.T) {
 		v, ctx, errUpdate := memvolume.Format(t, 4), t.Context(), errors.New("the update has failed")
 		local, remote := startNode(t, v, nil), startNode(t, v, nil)
 		_, inode := createFile(t, remote, "file")
-		openFile(t, local, inode, writable).StartInvalidatingCall(1)
+		openFile(t, local, inode, writable).GetKernelCopy().StartInvalidatingCall(1)
 		_, err := remote.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(1))})
 		require.NoError(t, err)
 		file, err := local.GetAttributes(ctx, inode)
 		require.NoError(t, err)
 		// The last update finds no path to the file.
 		for _, updateErr := range []error{errUpdate, errUpdate, nil} {
-			err := local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(vfs.KernelUpdate) (bool, error) {
+			err := local.GetKernelCopies().UpdateKernelCopy(ctx, &file, func() kernelcopy.AttributeUse { return kernelcopy.UseInStat }, func(kernelcopy.KernelUpdate) (bool, error) {
 				return false, updateErr
 			})
 			require.ErrorIs(t, err, cmp.Or[error](updateErr, syscall.ESTALE))

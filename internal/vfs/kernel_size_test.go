@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -24,12 +25,14 @@ type pageCacheKernel struct {
 	writeProgress           atomic.Int32
 }
 
-func (k *pageCacheKernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return k }
-func (k *pageCacheKernel) InvalidatePages(_, _, _ uint64)                                { k.invalidationCount.Add(1) }
-func (k *pageCacheKernel) Read() uint64                                                  { return k.size.Load() }
-func (k *pageCacheKernel) TryLower(_ context.Context, size uint64)                       { k.size.Store(size) }
-func (k *pageCacheKernel) DiscardReplies()                                               {}
-func (k *pageCacheKernel) Close()                                                        {}
+func (k *pageCacheKernel) OpenKernelSize(context.Context, uint32, uint64) kernelcopy.KernelSize {
+	return k
+}
+func (k *pageCacheKernel) InvalidatePages(_, _, _ uint64)          { k.invalidationCount.Add(1) }
+func (k *pageCacheKernel) Read() uint64                            { return k.size.Load() }
+func (k *pageCacheKernel) TryLower(_ context.Context, size uint64) { k.size.Store(size) }
+func (k *pageCacheKernel) DiscardReplies()                         {}
+func (k *pageCacheKernel) Close()                                  {}
 
 func (k *pageCacheKernel) WatchWrite(uint32) kernelcall.Inspector {
 	return func() kernelcall.Progress { return kernelcall.Progress(k.writeProgress.Load()) }
@@ -66,7 +69,7 @@ func TestFillUnderARunningTruncationLosesNoLaterData(t *testing.T) {
 		file, err := local.GetAttributesForRefresh(ctx, inode)
 		require.NoError(t, err)
 		returned := make(chan struct{})
-		require.NoError(t, local.PrepareRefreshReply(ctx, &file, func() (uint64, bool) { return 300, true }, vfs.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return true }}))
+		require.NoError(t, local.GetKernelCopies().PrepareRefreshReply(ctx, &file, func() (uint64, bool) { return 300, true }, kernelcopy.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return true }}))
 		kernel.size.Store(file.Size)
 
 		require.NoError(t, writer.Write(ctx, 100, content[100:], vfs.WriteOptions{}))
@@ -78,7 +81,7 @@ func TestFillUnderARunningTruncationLosesNoLaterData(t *testing.T) {
 		require.NoError(t, mapped.WritePages(ctx, 0, page))
 		close(returned)
 
-		_, err = local.SetKernelSize(ctx, &file, true)
+		_, err = local.GetKernelCopies().SetKernelSize(ctx, &file, true)
 		require.NoError(t, err)
 		require.EqualValues(t, 200, kernel.Read())
 		require.Positive(t, kernel.invalidationCount.Load())
@@ -94,8 +97,10 @@ type pageWaitingKernel struct {
 	unlocked chan struct{}
 }
 
-func (k *pageWaitingKernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return k }
-func (k *pageWaitingKernel) TryLower(context.Context, uint64)                              {}
+func (k *pageWaitingKernel) OpenKernelSize(context.Context, uint32, uint64) kernelcopy.KernelSize {
+	return k
+}
+func (k *pageWaitingKernel) TryLower(context.Context, uint64) {}
 
 func (k *pageWaitingKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
 	select {
@@ -107,7 +112,7 @@ func (k *pageWaitingKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint
 // setCallProgress gives the latest reply for inode a call whose progress the result sets. It finishes when unlocked is closed.
 func setCallProgress(fs *vfs.FileSystem, inode uint64, unlocked <-chan struct{}, initial kernelcall.Progress) (setProgress func(kernelcall.Progress)) {
 	var progress atomic.Int32
-	fs.WatchCall(inode, func() kernelcall.Inspector {
+	fs.GetKernelCopies().WatchCall(inode, func() kernelcall.Inspector {
 		return func() kernelcall.Progress {
 			select {
 			case <-unlocked:
@@ -160,7 +165,7 @@ func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 
 				limited, cancel := context.WithTimeout(ctx, fillTimeout)
 				defer cancel()
-				length, err := reader.ReadPages(vfs.WithSpliceCheck(limited, func() bool { return c.isSplice }), 0, page)
+				length, err := reader.ReadPages(kernelcopy.WithSpliceCheck(limited, func() bool { return c.isSplice }), 0, page)
 				require.ErrorIs(t, err, c.expectedError)
 				if c.expectedError == nil {
 					require.Equal(t, content[:remoteSize], page[:length])
@@ -195,8 +200,8 @@ func TestFillWaitsForAnAppendUnlessThatDropsItsPage(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		kernel.writeProgress.Store(int32(kernelcall.WaitingForPage))
-		_, err = handle.ReadPages(vfs.WithSpliceCheck(ctx, func() bool { return true }), 0, page)
-		require.ErrorIs(t, err, vfs.ErrRefusedSplice)
+		_, err = handle.ReadPages(kernelcopy.WithSpliceCheck(ctx, func() bool { return true }), 0, page)
+		require.ErrorIs(t, err, kernelcopy.ErrRefusedSplice)
 		_, err = handle.ReadPages(ctx, 4096, page)
 		require.ErrorIs(t, err, syscall.ENXIO)
 		length, err := handle.ReadPages(ctx, 0, page)

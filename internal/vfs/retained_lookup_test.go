@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 )
 
 // After the end of shared append mode, a children lock covers the published size, which lacks the node's retained appends.
@@ -75,7 +76,7 @@ func TestSizeCheckOfReplyKeepsRetainedAppends(t *testing.T) {
 		openFile(t, o.local, inode, vfs.OpenOptions{})
 		attributes, err := o.local.GetAttributesForRefresh(t.Context(), inode)
 		require.NoError(t, err)
-		require.NoError(t, o.local.PrepareRefreshReply(t.Context(), &attributes, func() (uint64, bool) { return uint64(len("savedbuffered")), true }, vfs.OwnStat{}))
+		require.NoError(t, o.local.GetKernelCopies().PrepareRefreshReply(t.Context(), &attributes, func() (uint64, bool) { return uint64(len("savedbuffered")), true }, kernelcopy.OwnStat{}))
 		require.True(t, o.local.HasRetainedWrites())
 		require.EqualValues(t, len("savedbuffered"), attributes.Size)
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -30,7 +31,7 @@ func runInLargeCluster(t *testing.T, name string, test func(f *subscriptionFixtu
 	runWithSubscriptionFixture(t, name, func(f *subscriptionFixture) {
 		for range lock.MinSharedRoundMembers {
 			fs, err := vfs.Start(f.t.Context(), vfs.Config{
-				Membership: f.volume.NewConfig(nil, nil), Volume: f.volume.Volume, Disk: f.volume.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+				Membership: f.volume.NewConfig(nil, nil), Volume: f.volume.Volume, Disk: f.volume.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now,
 			})
 			require.NoError(f.t, err)
 			defer func() { assert.NoError(f.t, fs.Close(f.t.Context())) }() // The cleanups take a simulated minute.
@@ -81,7 +82,7 @@ func TestSharedRoundFindsTheReadersThatTheStoreHasForgotten(t *testing.T) {
 		require.Less(f.t, time.Since(start), 7*time.Second)
 	})
 	runInLargeCluster(t, "dead member", func(f *subscriptionFixture) {
-		_, connection := f.startDroppingNode(vfs.CachelessKernel{})
+		_, connection := f.startDroppingNode(cacheless.Kernel{})
 		openUnderForgottenLease(f)
 		connection.isDead.Store(true)
 		start := time.Now()

@@ -2,13 +2,6 @@ package vfs
 
 import "context"
 
-// NoteStores gives a file whose mapping has new stores the present modification time. WritePages sets none itself. It does not block.
-func (fs *FileSystem) NoteStores(number uint64) {
-	n := fs.table.acquire(number)
-	defer fs.table.release(n)
-	n.kernel.NoteStores(fs.clock.GetNext())
-}
-
 // applyStoreTime requires the inode's mutex.
 func (n *inode) applyStoreTime(s *session) {
 	if n.kernel.HasStoreTime() {

@@ -290,7 +290,7 @@ type unlockedKernel struct {
 }
 
 func (k *unlockedKernel) ProbeInodeLock(_ context.Context, _ uint32, inode uint64) {
-	k.fs.Load().NoteInodeLockHolder(inode)
+	k.fs.Load().GetKernelCopies().NoteInodeLockHolder(inode)
 }
 
 func TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 	"github.com/leasefs/leasefs/test/simulation/model"
@@ -25,7 +26,7 @@ import (
 
 var writable = vfs.OpenOptions{IsWritable: true}
 
-type cachelessKernel = vfs.CachelessKernel
+type cachelessKernel = cacheless.Kernel
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
 	return startNodeWithKernel(t, v, planDelivery, cachelessKernel{})

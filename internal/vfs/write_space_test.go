@@ -129,7 +129,7 @@ func (k *appendingKernel) ProbeInodeLock(ctx context.Context, _ uint32, inode ui
 	k.probeCount.Add(1)
 	select {
 	case <-k.unlocked:
-		k.fs.NoteInodeLockHolder(inode)
+		k.fs.GetKernelCopies().NoteInodeLockHolder(inode)
 	case <-ctx.Done():
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -83,7 +84,7 @@ func startNodes(t *testing.T, nodeCount int, counts *traffic) []*vfs.FileSystem 
 		config.Client = kv.NewClient(countingBackend{&memstore.Connection{Store: volume.Store}, counts}, "")
 		t.Cleanup(config.Client.Close)
 		node, err := vfs.Start(t.Context(), vfs.Config{
-			Membership: config, Volume: volume.Volume, Disk: volume.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+			Membership: config, Volume: volume.Volume, Disk: volume.Disk, Kernel: cacheless.Kernel{}, WallClock: time.Now,
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, node.Close(context.Background())) })

@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/cacheless"
 	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -56,7 +57,7 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 		return errors.Join(err, n.method.Close())
 	}
 	n.FileSystem, err = vfs.Start(ctx, vfs.Config{
-		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: cacheless.Kernel{}, WallClock: time.Now,
 	})
 	if err != nil {
 		return errors.Join(err, n.method.Close())

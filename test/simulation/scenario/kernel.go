@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/simulation/model"
 	"github.com/leasefs/leasefs/test/simulation/random"
@@ -143,7 +144,7 @@ func (k *kernel) InvalidateAttributes(directory uint64) {
 	k.InvalidateChild(directory)
 }
 
-func (k *kernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return nil }
+func (k *kernel) OpenKernelSize(context.Context, uint32, uint64) kernelcopy.KernelSize { return nil }
 
 func (k *kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 

@@ -16,6 +16,9 @@ func (o *operations) openInode(ctx context.Context, inode uint64, options vfs.Op
 			return nil, err
 		}
 	}
+	if !options.IsWriteOnly {
+		options.ReportedSize = o.takeReportedSize(inode, options.PID)
+	}
 	handle, err := o.fs.Open(ctx, inode, options)
 	if err == nil && options.IsWritable && !options.Truncates { // An execve may have missed the handle.
 		if err = o.fs.CheckNotExecuting(ctx, inode); err != nil {

@@ -34,6 +34,8 @@ type State struct {
 	LastMarker     uint64
 	AdvancingFlags []uint32
 	HasProbedRing  bool
+	// ReportedSizes is keyed by inode, and then by process.
+	ReportedSizes map[uint64]map[uint32]uint64
 }
 
 // FileState is an openFile.
@@ -120,7 +122,7 @@ func (s *Server) Export() *State {
 		Connection: s.device.Export(), MountPoint: s.mountPoint, Directories: s.directories.Export(),
 		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{},
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
-		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(),
+		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
 	}
 	for index, file := range o.files.listByIndex() {
 		shared, _ := file.state.Read()
@@ -160,6 +162,7 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 		return err
 	}
 	s.operations.retries.Import(state.Retries)
+	s.operations.reportedSizes.importSizes(state.ReportedSizes)
 	for _, thread := range state.RetryingThreads {
 		markDuringRetry(&s.retryingThreads, thread)
 	}

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -42,7 +43,42 @@ func (o *operations) addUnreadableByte(ctx context.Context, header *fuse.InHeade
 	}
 	o.server.device.InvalidateInode(header.NodeId)
 	out.Size, out.Blocks = file.Size+1, max(out.Blocks, 1) // An archiver does not read a file without blocks.
+	o.noteReportedSize(ctx, header.Pid, file.Inode, out.Size)
 	return nil
+}
+
+// noteReportedSize keeps the last byte of size unreadable for the open handles of inode. After the stat of a path, it does so also for
+// the next handle that the process of thread opens.
+func (o *operations) noteReportedSize(ctx context.Context, thread uint32, inode, size uint64) {
+	o.fs.NoteReportedSize(inode, size)
+	proc := o.server.proc
+	if call, isKnown := proc.ReadCall(ctx, thread); isKnown {
+		if _, hasDescriptor := proc.ReadStatDescriptor(call); hasDescriptor {
+			return
+		}
+	}
+	o.reportedSizes.add(inode, proc.ReadProcessID(thread), size, func(process uint32) bool { return proc.HasThread(process, process) })
+}
+
+// takeReportedSize returns vfs.OpenOptions.ReportedSize for an open of inode by thread.
+func (o *operations) takeReportedSize(inode uint64, thread uint32) uint64 {
+	return o.reportedSizes.take(inode, func() uint32 { return o.server.proc.ReadProcessID(thread) })
+}
+
+// forgetReportedSize precedes a close of file by thread. A process that has changed the file can read its own bytes back.
+func (o *operations) forgetReportedSize(file *openFile, thread uint32) {
+	if inode, _ := file.Identify(); file.HasChangedFile() {
+		o.takeReportedSize(inode, thread)
+	}
+}
+
+// noteFailedRead follows the failure of a READ with err. Only a call of the read family is known to return the error of its first request.
+func (o *operations) noteFailedRead(ctx context.Context, in *fuse.ReadIn, err error) {
+	if !errors.Is(err, vfs.ErrIncompleteFile) {
+		return
+	} else if call, _ := o.server.proc.ReadCall(ctx, in.Pid); call.IsRead() {
+		o.files.get(in.Fh).NoteFailedReadCall(in.Offset)
+	}
 }
 
 // mayEndAtKernelSize reports whether the caller of a READ can learn of the end of the file without another request. copy_file_range and an

@@ -41,6 +41,7 @@ type operations struct {
 	parentLinks    parentLinks
 	cachedACLs     cachedACLs
 	failedMoves    failedMoves
+	reportedSizes  reportedSizes
 	// ownerBroadcastCount counts the calls of MayHaveOldOwner.
 	ownerBroadcastCount atomic.Uint64
 	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.

@@ -34,6 +34,8 @@ type HandleState struct {
 	FailureErrno syscall.Errno
 	// WriterProcesses has the process of each WriteOptions.Owner that has written since its last Flush.
 	WriterProcesses map[uint64]uint32
+	// ReportedSize is from completeness.ReportedEnd.
+	ReportedSize uint64
 
 	HasChangedFile, HasReadUnfinishedFile, ReportsFailure, IsSubscribed, IsLinkable, IsKernelStale bool
 }
@@ -46,6 +48,7 @@ func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle 
 	h := &Handle{fs: fs, inode: n, options: state.Options}
 	h.hasChangedFile.Store(state.HasChangedFile)
 	h.hasReadUnfinishedFile.Store(state.HasReadUnfinishedFile)
+	h.reportedEnd.NoteSize(state.ReportedSize)
 	h.reportsFailure.Store(state.ReportsFailure)
 	h.locks.NoteFlush() // That only costs other nodes a recall.
 	if state.FailureErrno == syscall.ENOSPC || state.FailureErrno == syscall.EFBIG {

@@ -31,7 +31,7 @@ func (h *Handle) findReadLimit(s *session) (limit uint64, err error) {
 	}
 	record := h.inode.getMarkedRecord(s)
 	if limit, isLimited := completeness.GetReadLimit(record, h.options.IsWritable); isLimited {
-		return limit, newIncompleteFileError(record)
+		return h.reportedEnd.LowerLimit(limit), newIncompleteFileError(record)
 	}
 	return 0, nil
 }
@@ -68,16 +68,39 @@ func (h *Handle) limitRead(ctx context.Context, offset uint64, length, requested
 		}
 	}
 	limit, err := h.findReadLimit(s)
-	if err == nil || (length == requestedLength && offset+uint64(length) <= limit) {
+	if err != nil {
+		length = int(min(uint64(length), limit-min(limit, offset)))
+	}
+	if h.reportedEnd.NoteRead(offset, length, requestedLength); length == requestedLength {
 		return length, nil
 	}
-	return int(min(uint64(length), limit-min(limit, offset))), err
+	return length, err
+}
+
+// NoteFailedReadCall follows ErrIncompleteFile for a request at offset by a call of the read family. Once that has
+// returned the error, the handle can read the bytes that were saved after a stat.
+func (h *Handle) NoteFailedReadCall(offset uint64) { h.reportedEnd.NoteFailedCall(offset) }
+
+// NoteReportedSize precedes the reply to a stat of inode whose size includes the unreadable byte. No open handle then gets that
+// byte before an error, even if another write saves it.
+func (fs *FileSystem) NoteReportedSize(inode, size uint64) {
+	n := fs.table.acquire(inode)
+	defer fs.table.release(n)
+	for _, h := range n.listHandles() {
+		h.reportedEnd.NoteSize(size)
+	}
 }
 
 // checkPageFill requires the inode's mutex and a lock. A fill cannot be short, and the kernel sends none for the end of the file, so
-// the page with the last readable byte fails too.
+// the page with the last readable byte fails too. All handles share the pages, so the lowest of their limits applies.
 func (h *Handle) checkPageFill(s *session, offset uint64, length int) error {
 	limit, err := h.findReadLimit(s)
+	if err == nil {
+		return nil
+	}
+	for _, other := range h.inode.listHandles() {
+		limit = other.reportedEnd.LowerLimit(limit)
+	}
 	if limit = min(limit, h.inode.data.GetWorkingRecord().Size); offset+uint64(max(length, pageset.PageBytes)) < limit {
 		return nil
 	}

@@ -96,6 +96,25 @@ Its jobs run as root, so it could not see the gap at the reserve.
 - A snapshot has no writers, so its kernel gets the larger size. Its first version passed `tar --sparse`: tar 1.34 drops a read error in its search for holes, so the `close` fails there too.
 - The cost: a download that resumes at the size of a marked file omits one byte. The file stays marked.
 
+### An append after the `stat`
+
+A later append gave the counted byte a value. A reader of exactly `st_size` bytes then got the first byte of that record, and an error only from its `close`.
+
+| Option | Result |
+|---|---|
+| Keep later appends unreadable, or refuse them | Rejected on paper: a daemon's log would hide its new lines after a crash, or the daemon would not start |
+| Fail a read that ends at a reported size | Rejected on paper: stdio and Python read a whole block, and return a part of it |
+| Report a size that no append reaches | Rejected on paper: `tar` pads the file to that size |
+| Limit each later descriptor on the node | Rejected on paper: after yesterday's `ls -l`, `cat` would omit today's lines |
+| **Limit the open descriptors, and the next one of the calling process** | Chosen. `completeness.ReportedEnd` has the lowest counted offset |
+
+- The limit ends once a `read` has returned the error, so a program that follows the log continues. The kernel drops the error of a request that continues a call, and so does `sendfile`; those keep the limit.
+- A process that has since written and closed the file gets no limit at its next open, so it can read its own bytes back.
+- Pages are shared, so a fill obeys the lowest limit of all descriptors.
+- The early reply to a large cached read had preceded the check of the limit. It could return unsaved bytes, although the end of the file still failed.
+
+A size that another process has got, as in `head -c $(stat -c %s log) log`, cannot be covered. That reader's requests equal those of one that reads any prefix of the saved bytes, which must succeed. Its `close` still fails.
+
 ## What remains
 
 - **L14.** A finished handle has no entry, so [the watchdog marks its file](marks-before-errors.md).

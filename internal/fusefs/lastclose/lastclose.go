@@ -75,11 +75,14 @@ func (f *File) hasDescriptor(proc *procinfo.Reader, thread uint32, countsCloseOn
 }
 
 func (f *File) isAmong(proc *procinfo.Reader, thread uint32, descriptors []procinfo.WritableDescriptor, countsCloseOnExec bool) bool {
+	var mounts procinfo.MountTable
 	return slices.ContainsFunc(descriptors, func(descriptor procinfo.WritableDescriptor) bool {
 		if descriptor.IsCloseOnExec && !countsCloseOnExec {
 			return false
+		} else if mounts == (procinfo.MountTable{}) {
+			mounts = proc.ReadMountTable(thread)
 		}
-		device, isKnown := proc.ReadMountDevice(thread, descriptor.MountID)
+		device, isKnown := mounts.FindDevice(descriptor.MountID)
 		return !isKnown || device == f.device
 	})
 }

@@ -43,10 +43,18 @@ func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode)
 	return descriptorCount, err
 }
 
-// ReadMountDevice returns the st_dev of a mount in the namespace of thread. It is unknown for a detached mount.
-func (r *Reader) ReadMountDevice(thread uint32, mountID uint64) (device uint64, isKnown bool) {
+// MountTable is the mountinfo of one namespace. Reading it costs the kernel several microseconds for each mount.
+type MountTable struct{ lines string }
+
+// ReadMountTable returns the mounts in the namespace of thread, or none after an error.
+func (r *Reader) ReadMountTable(thread uint32) MountTable {
 	table, _ := r.readThreadFile(thread, "mountinfo")
-	_, line, _ := strings.Cut("\n"+table, fmt.Sprintf("\n%d ", mountID))
+	return MountTable{"\n" + table}
+}
+
+// FindDevice returns the st_dev of a mount. It is unknown for a detached mount.
+func (t MountTable) FindDevice(mountID uint64) (device uint64, isKnown bool) {
+	_, line, _ := strings.Cut(t.lines, "\n"+strconv.FormatUint(mountID, 10)+" ")
 	var parentID, major, minor uint32
 	_, err := fmt.Sscanf(line, "%d %d:%d", &parentID, &major, &minor)
 	return unix.Mkdev(major, minor), err == nil

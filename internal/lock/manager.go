@@ -182,7 +182,7 @@ func (l *listener) startCheck() (isPoll bool) {
 // Once in a HeartbeatInterval it checks the liveness of blockers, and it returns earlier while one is silent.
 func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
 	if l.hasSilentBlocker {
-		timeout = min(timeout, membership.SilentPollInterval)
+		timeout = min(timeout, membership.GetSilentPollInterval(len(blockers)))
 	}
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
 	defer timer.Stop()
@@ -203,30 +203,13 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 		if isTimeLease(l.topic.lockNumber) { // It expires without a fence.
 			err = checkLiveness(ctx, incarnation, blockers)
 		} else {
-			l.hasSilentBlocker, err = checkBlockers(ctx, incarnation, blockers)
+			l.hasSilentBlocker, err = incarnation.CheckBlockers(ctx, blockers...)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return incarnation.WaitUntilValid(ctx)
-}
-
-// checkBlockers is checkLiveness that ends the leases of silent members.
-func checkBlockers(ctx context.Context, incarnation *membership.Incarnation, ids []uint64) (hasSilentBlocker bool, err error) {
-	var reads errgroup.Group
-	var silentCount atomic.Int32
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		reads.Go(func() error {
-			isSilent, err := incarnation.CheckBlocker(ctx, id)
-			if isSilent {
-				silentCount.Add(1)
-			}
-			return err
-		})
-	}
-	err = reads.Wait()
-	return silentCount.Load() > 0, err
 }
 
 // checkLiveness updates Incarnation.IsKnownRevoked for ids.

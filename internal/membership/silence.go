@@ -10,32 +10,6 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// SilentPollInterval is the time between two checks of a wait for a silent member.
-const SilentPollInterval = HeartbeatInterval / 8
-
-// takeoverAge is the age from which a lease ends for a waiting call.
-const takeoverAge = leaseTTL
-
-// CheckBlocker is IsRevoked for a member whose lock or acknowledgement a call waits for. It ends the lease of that member
-// if its silence is confirmed. isSilent means that the wait may soon end without a wake-up.
-func (i *Incarnation) CheckBlocker(ctx context.Context, id uint64) (isSilent bool, err error) {
-	if id == i.ID || i.revoked.contains(id) {
-		return false, nil
-	}
-	snapshot, err := i.Client.Read(ctx, kv.Query{Span: kv.Key(meta.ClassMember.Key(id)), KeysOnly: true}, kv.Get(meta.ClassSilence.Key(id)))
-	if err != nil {
-		return false, err
-	} else if !snapshot.Results[0].GetFirst().Exists() {
-		i.revoked.add(id)
-		return false, nil
-	}
-	silence := snapshot.Results[1].GetFirst()
-	if meta.IsSilenceConfirmed(silence) {
-		err = i.expireSilentMember(ctx, id, takeoverAge, "a call waits for it")
-	}
-	return silence.Exists(), err
-}
-
 // ReadIsResponsive reports whether a member has its lease, and may still answer from its caches.
 func (i *Incarnation) ReadIsResponsive(ctx context.Context, id uint64) (bool, error) {
 	if i.Now() < max(i.startedAt, time.Duration(i.reconnectDeadline.Load()))+leaseTTL { // No peer may have seen its silence yet.
@@ -81,20 +55,21 @@ func (i *Incarnation) ListSilentMembers() (ids []uint64) {
 // ExpireSilentMembers is for a call that waits for space, which the areas and the read horizon of each member can hold back.
 func (i *Incarnation) ExpireSilentMembers(ctx context.Context) (err error) {
 	for _, id := range i.ListSilentMembers() {
-		err = errors.Join(err, i.expireSilentMember(ctx, id, takeoverAge, "a write waits for space"))
+		_, expiryErr := i.expireSilentMember(ctx, id, takeoverAge, "a write waits for space")
+		err = errors.Join(err, expiryErr)
 	}
 	return err
 }
 
-// expireSilentMember does nothing unless the member's lease is older than minAge.
-func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge time.Duration, reason string) error {
+// expireSilentMember reports isTooEarly, and does nothing, unless the member's lease is older than minAge.
+func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge time.Duration, reason string) (isTooEarly bool, err error) {
 	members, err := readMembers(ctx, i.Client, id)
 	if err != nil || len(members) == 0 || !members[0].IsAlive || !meta.IsSilenceConfirmed(members[0].silence) || id == i.ID {
-		return err
+		return false, err
 	}
 	member := members[0]
 	if age, err := i.Client.ReadLeaseAge(ctx, member.Lease); err != nil || age <= minAge {
-		return err
+		return err == nil, err
 	}
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassAlive.Key(id))
@@ -103,7 +78,7 @@ func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge 
 	if _, err = i.Client.Apply(ctx, &operation); err == nil {
 		slog.Warn("revoked the lease of a silent member", "node", member.NodeName, "incarnation", id, "reason", reason)
 	}
-	return ignoreConflict(err)
+	return false, ignoreConflict(err)
 }
 
 // storeSilence replaces the silence key that member has been read with.

@@ -43,7 +43,7 @@ func joinWithGrace(v *memvolume.Volume, memberCount int) (members []*courteousMe
 func waitForRevocation(t *testing.T, waiter, blocker *courteousMember) time.Duration {
 	start := time.Now()
 	for !waiter.IsKnownRevoked(blocker.ID) {
-		_, err := waiter.CheckBlocker(t.Context(), blocker.ID)
+		_, err := waiter.CheckBlockers(t.Context(), blocker.ID)
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), time.Minute)
 		time.Sleep(membership.SilentPollInterval)
@@ -128,7 +128,7 @@ func TestCommonOutageFencesNoBlocker(t *testing.T) {
 		for _, member := range members {
 			member.isPartitioned.Store(false)
 			for range 40 {
-				_, err := members[0].CheckBlocker(t.Context(), members[3].ID)
+				_, err := members[0].CheckBlockers(t.Context(), members[3].ID)
 				require.NoError(t, err)
 				time.Sleep(membership.SilentPollInterval)
 			}

@@ -106,7 +106,8 @@ func (w *silenceWatcher) advanceSilence(ctx context.Context, member Member, age 
 			slog.Warn("a member is silent; it is fenced once another node needs what it holds", "node", member.NodeName, "incarnation", member.Incarnation, "grace", grace)
 		}
 	case !fence.InspectLiveness(w.Fence, member.FenceIdentity).MayRejoin:
-		return w.expireSilentMember(ctx, member.Incarnation, maxFreshAge, "its process has ended")
+		_, err = w.expireSilentMember(ctx, member.Incarnation, maxFreshAge, "its process has ended")
+		return err
 	}
 	if errors.Is(err, kv.ErrStoreFull) {
 		return nil // No fence could be recorded either.

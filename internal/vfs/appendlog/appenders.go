@@ -38,7 +38,7 @@ func (l *Log) WaitForAppenders(ctx context.Context, number uint64, isStalled fun
 				continue
 			} else if isWaiting = true; isStalled() {
 				return txn.ErrStalled
-			} else if _, err := l.incarnation.CheckBlocker(ctx, appender); err != nil {
+			} else if _, err := l.incarnation.CheckBlockers(ctx, appender); err != nil {
 				return err
 			} else if err := l.MarkIfAppenderRevoked(ctx, pair.Key); err != nil {
 				return err

@@ -49,16 +49,40 @@ func readMembers(ctx context.Context, client *kv.Client, id ...uint64) ([]Member
 	if err != nil {
 		return nil, err
 	}
+	return decodeMembers(snapshot.Results[0].Pairs, snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
+}
+
+// readMemberPage is readMembers for at most limit members with ids from firstID until before endID. nextID continues the listing.
+func readMemberPage(ctx context.Context, client *kv.Client, firstID, endID uint64, limit int) (members []Member, nextID uint64, err error) {
+	var queries []kv.Query
+	for _, class := range []meta.Class{meta.ClassMember, meta.ClassAlive, meta.ClassSilence} {
+		queries = append(queries, kv.Query{Span: kv.Span{Start: class.Key(firstID), End: class.Key(endID)}, Limit: limit})
+	}
+	snapshot, err := client.ReadAlone(ctx, queries...)
+	if err != nil {
+		return nil, 0, err
+	}
+	nextID = endID
+	for _, result := range snapshot.Results {
+		if result.More {
+			nextID = min(nextID, meta.GetKeyNumber(result.Pairs[len(result.Pairs)-1].Key, 0)+1)
+		}
+	}
+	members, err = decodeMembers(snapshot.Results[0].Pairs, snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
+	return slices.DeleteFunc(members, func(member Member) bool { return member.Incarnation >= nextID }), nextID, err
+}
+
+func decodeMembers(memberPairs, alivePairs, silencePairs []kv.Pair) ([]Member, error) {
 	isAlive := map[uint64]bool{}
-	for _, pair := range snapshot.Results[1].Pairs {
+	for _, pair := range alivePairs {
 		isAlive[meta.GetKeyNumber(pair.Key, 0)] = true
 	}
 	silences := map[uint64]kv.Pair{}
-	for _, pair := range snapshot.Results[2].Pairs {
+	for _, pair := range silencePairs {
 		silences[meta.GetKeyNumber(pair.Key, 0)] = pair
 	}
 	var members []Member
-	for _, pair := range snapshot.Results[0].Pairs {
+	for _, pair := range memberPairs {
 		record, err := meta.DecodeMember(pair)
 		if err != nil {
 			return nil, err

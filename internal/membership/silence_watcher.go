@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -27,8 +29,9 @@ const (
 	maxCheckGap = 2 * HeartbeatInterval
 	// watchedPeerCount is how many members with a fresh lease end a member's checks.
 	watchedPeerCount = 2
-	// watchBatchSize is how many members it checks at once beyond those.
-	watchBatchSize = 8
+	// minWatchPageSize covers the member itself, one silent peer and the fresh ones. The pages double up to maxWatchPageSize.
+	minWatchPageSize = watchedPeerCount + 2
+	maxWatchPageSize = 32
 	// maxReconnectTime bounds the time that a member leaves to the others after an outage of its own.
 	maxReconnectTime = 10 * time.Second
 )
@@ -121,33 +124,46 @@ func (w *silenceWatcher) listWatchedMembers(ctx context.Context) (watched []Memb
 	if areFresh, err := w.areNearestFresh(ctx); areFresh || err != nil {
 		return nil, nil, err
 	}
-	members, err := readMembers(ctx, w.Client)
-	members = slices.DeleteFunc(members, func(member Member) bool { return !member.IsAlive || !member.HasLongLease })
-	ownIndex := slices.IndexFunc(members, func(member Member) bool { return member.Incarnation == w.ID })
-	if ownIndex < 0 {
-		return nil, nil, err
-	}
-	freshCount := 0
-	for batch := range slices.Chunk(slices.Concat(members[ownIndex:], members[:ownIndex]), watchBatchSize) {
-		batchAges, err := readLeaseAges(ctx, w.Client, batch)
+	freshCount, isOwnLeaseFresh := 0, false
+	for page, err := range w.scanMembersFromSelf(ctx) {
 		if err != nil {
 			return nil, nil, err
 		}
-		for index, age := range batchAges {
-			if batch[index].Incarnation == w.ID {
-				if age > maxFreshAge {
-					return nil, nil, nil
-				}
-				continue
+		page = slices.DeleteFunc(page, func(member Member) bool { return !member.IsAlive || !member.HasLongLease })
+		pageAges, err := readLeaseAges(ctx, w.Client, page)
+		if err != nil {
+			return nil, nil, err
+		}
+		for index, age := range pageAges {
+			if page[index].Incarnation == w.ID {
+				isOwnLeaseFresh = age <= maxFreshAge
+			} else if watched, ages = append(watched, page[index]), append(ages, age); age <= maxFreshAge {
+				freshCount++
 			}
-			if watched, ages = append(watched, batch[index]), append(ages, age); age <= maxFreshAge {
-				if freshCount++; freshCount == watchedPeerCount {
-					return watched, ages, nil
-				}
+			if !isOwnLeaseFresh {
+				return nil, nil, nil
+			} else if freshCount == watchedPeerCount {
+				return watched, ages, nil
 			}
 		}
 	}
 	return watched, ages, nil
+}
+
+// scanMembersFromSelf yields pages of the members in the cyclic order of their ids. A listing of all would cost nodes times silent members.
+func (w *silenceWatcher) scanMembersFromSelf(ctx context.Context) iter.Seq2[[]Member, error] {
+	return func(yield func([]Member, error) bool) {
+		pageSize := minWatchPageSize
+		for _, ids := range []struct{ first, end uint64 }{{w.ID, math.MaxUint64}, {0, w.ID}} {
+			for ; ids.first < ids.end; pageSize = min(2*pageSize, maxWatchPageSize) {
+				page, nextID, err := readMemberPage(ctx, w.Client, ids.first, ids.end, pageSize)
+				if !yield(page, err) || err != nil {
+					return
+				}
+				ids.first = nextID
+			}
+		}
+	}
 }
 
 // areNearestFresh reports whether the next watchedPeerCount members have fresh long leases and no silence key.

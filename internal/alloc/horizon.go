@@ -31,8 +31,9 @@ type Hold int64
 // The same commit releases the read leases from before the horizon, which the store then stops reporting to writers.
 type Horizon struct {
 	incarnation *membership.Incarnation
-	// safeRevision is a result of ReadSafeRevision. Only publish uses it.
-	safeRevision int64
+	// safeRevision is a result of ReadSafeRevision, and slowestMember had that horizon unless it is 0. Only publish uses them.
+	safeRevision  int64
+	slowestMember uint64
 
 	mutex            sync.Mutex
 	holdCounts       map[Hold]int
@@ -105,20 +106,45 @@ func (h *Horizon) publish(ctx context.Context) error {
 	if _, err := h.incarnation.Committer.Commit(&operation); err != nil || !operation.GetFormerHolders().HasAllMembers() {
 		return err
 	}
-	safeRevision, _, err := ReadSafeRevision(ctx, h.incarnation.Client)
-	h.safeRevision = max(h.safeRevision, safeRevision)
+	err := h.raiseSafeRevision(ctx)
 	h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision)
 	return err
 }
 
+// raiseSafeRevision lists the horizons only if the lowest has changed. That of a silent member can stay for minutes, while all nodes poll.
+func (h *Horizon) raiseSafeRevision(ctx context.Context) error {
+	if h.slowestMember != 0 {
+		pair, err := h.incarnation.Client.ReadKey(ctx, meta.ClassHorizon.Key(h.slowestMember))
+		if horizon, _ := meta.DecodeNumber(pair.Value); err != nil || (pair.Exists() && int64(horizon) <= h.safeRevision) {
+			return err
+		}
+	}
+	published, err := readHorizons(ctx, h.incarnation.Client)
+	if err != nil {
+		return err
+	}
+	lowest := published.getSafeRevision()
+	h.safeRevision, h.slowestMember = max(h.safeRevision, lowest), 0
+	for member, horizon := range published.byMember {
+		if horizon == lowest {
+			h.slowestMember = max(h.slowestMember, member)
+		}
+	}
+	return nil
+}
+
 // ReadSafeRevision returns a revision that the horizon of each of memberCount members has passed.
 func ReadSafeRevision(ctx context.Context, client *kv.Client) (revision int64, memberCount int, err error) {
+	published, err := readHorizons(ctx, client)
+	return published.getSafeRevision(), len(published.byMember), err
+}
+
+func readHorizons(ctx context.Context, client *kv.Client) (horizons, error) {
 	snapshot, err := client.Read(ctx, kv.List(meta.ClassHorizon.Key()))
 	if err != nil {
-		return 0, 0, err
+		return horizons{}, err
 	}
-	published, err := decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
-	return published.getSafeRevision(), len(published.byMember), err
+	return decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
 }
 
 // horizons has the read horizon of each member at revision.

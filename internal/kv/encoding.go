@@ -110,6 +110,7 @@ type txnResponse struct {
 	term          uint64
 	succeeded     bool
 	formerHolders readlease.Groups
+	formerMembers string
 	leaseDuration time.Duration
 	leasedQueries string
 	// results has the result of each query, and failed the index of each nested transaction whose
@@ -170,6 +171,8 @@ func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnRes
 			response.leasedQueries = field.Bytes
 		case wire.FieldFormerHolders:
 			response.formerHolders = readlease.Groups(field.Integer)
+		case wire.FieldFormerMembers:
+			response.formerMembers = field.Bytes
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

@@ -38,7 +38,7 @@ type lane struct {
 	writtenKeys      readlease.KeySet
 	// leaseDuration is that of the read leases which the last batch has got, or 0.
 	leaseDuration time.Duration
-	formerHolders readlease.Groups
+	formerHolders *readlease.Holders
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }

@@ -251,6 +251,7 @@ func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byt
 	}
 	start, mark := wait.GetMonotonicTime(), c.holder.writes.GetMark()
 	c.appendLeaseHolder(&request)
+	request.AppendInteger(wire.FieldHolderMember, int64(c.holder.member.Load()))
 	*buffer = request.Buffer
 	response, err := c.transact(ctx, &request, queries...)
 	latency := wait.GetMonotonicTime() - start

@@ -58,7 +58,7 @@ type leaseHolder struct {
 // replaceID makes commits that were sent earlier wait for the leases that are granted from now on.
 func (h *leaseHolder) replaceID() { h.id.Store(readlease.NewHolderID(h.member.Load())) }
 
-// SetMember puts the client in the holder group of member, for the requests that start after the call.
+// SetMember makes the store report the client's leases as those of member, for the requests that start after the call.
 func (c *Client) SetMember(member uint64) {
 	c.holder.member.Store(member)
 	c.holder.replaceID()
@@ -120,11 +120,11 @@ func (o *Operation) AskForFormerHolders(subject uint64, minRevision int64) {
 
 // GetFormerHolders follows a commit. The result includes each other client that has got a lease which the operation
 // asks for, and has not released it. It has all groups if the store may have forgotten a lease since the safe revision.
-func (o *Operation) GetFormerHolders() readlease.Groups {
-	if len(o.holderQueries) == 0 {
-		return 0
+func (o *Operation) GetFormerHolders() readlease.Holders {
+	if len(o.holderQueries) == 0 || o.formerHolders == nil {
+		return readlease.Holders{}
 	}
-	return o.formerHolders &^ readlease.Reported
+	return *o.formerHolders
 }
 
 func (b *batch) appendHolderQueries(request *txnEncoder, holder *leaseHolder) {
@@ -139,14 +139,17 @@ func (b *batch) appendHolderQueries(request *txnEncoder, holder *leaseHolder) {
 }
 
 // getFormerHolders interprets the response to a batch. A report is missing from etcd, which grants no leases,
-// and after a lost response.
-func (h *leaseHolder) getFormerHolders(response *txnResponse) readlease.Groups {
+// and after a lost response. The result is nil if there is no holder.
+func (h *leaseHolder) getFormerHolders(response *txnResponse) *readlease.Holders {
 	if response.formerHolders != 0 {
 		h.hasSeenHistory.Store(true)
 	} else if !response.succeeded || h.hasSeenHistory.Load() {
-		return readlease.AllGroups
+		return &readlease.AllHolders
 	}
-	return response.formerHolders
+	if response.formerHolders&^readlease.Reported == 0 {
+		return nil
+	}
+	return new(readlease.DecodeHolders(response.formerHolders, response.formerMembers))
 }
 
 // HasWritten reports whether this client may have changed key since the request that returned lease.

@@ -42,9 +42,6 @@ func getGroup(holder uint64) Groups { return 1 << (holder % 64) }
 // HasMember reports whether the set has the group of member.
 func (groups Groups) HasMember(member uint64) bool { return groups>>(member%groupCount)&1 != 0 }
 
-// AddMember returns the set with the group of member.
-func (groups Groups) AddMember(member uint64) Groups { return groups | 1<<(member%groupCount) }
-
 // HasAllMembers reports whether the set has every group.
 func (groups Groups) HasAllMembers() bool { return groups|Reported == AllGroups }
 
@@ -71,7 +68,7 @@ func readVarintPair(queries *[]byte) (first, second uint64, isValid bool) {
 }
 
 type formerLease struct {
-	subject, holder           uint64
+	subject, holder, member   uint64
 	modRevision, readRevision int64
 }
 
@@ -105,17 +102,17 @@ func (h *history) lockShard(subject uint64) *historyShard {
 }
 
 // recordLease precedes the grant on an encoded KeyValue, so a write that sees the lease also sees the record.
-func (h *history) recordLease(holder uint64, pair string, readRevision int64) {
+func (h *history) recordLease(holder, member uint64, pair string, readRevision int64) {
 	subject, modRevision := wire.DecodeSubject(pair)
 	s := h.lockShard(subject)
 	defer s.mutex.Unlock()
-	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{subject, holder, modRevision, s.leases[last].readRevision}) {
+	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{subject, holder, member, modRevision, s.leases[last].readRevision}) {
 		s.leases[last].readRevision = max(s.leases[last].readRevision, readRevision)
 		return
 	} else if len(s.leases) >= s.compactionLength {
 		h.compactShard(s)
 	}
-	s.leases = append(s.leases, formerLease{subject, holder, modRevision, readRevision})
+	s.leases = append(s.leases, formerLease{subject, holder, member, modRevision, readRevision})
 }
 
 // isReleased requires mutex.
@@ -152,39 +149,16 @@ func (h *history) raiseHorizon(holder uint64, horizon int64) {
 	}
 }
 
-func (h *history) findHolders(writer, subject uint64, minRevision int64) (groups Groups) {
+func (h *history) findHolders(writer, subject uint64, minRevision int64, search *holderSearch) {
 	s := h.lockShard(subject)
 	defer s.mutex.Unlock()
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for _, other := range s.leases {
 		if other.subject == subject && other.holder != writer && other.modRevision >= minRevision && !h.isReleased(other) {
-			groups |= getGroup(other.holder)
+			search.add(other.holder, other.member)
 		}
 	}
-	return groups
-}
-
-// FindFormerHolders follows BeginWrite, and returns the groups of the holders other than writer that queries select. It
-// precedes the apply, so what a holder has committed before a release is visible to the write.
-func (table *Table) FindFormerHolders(writer uint64, queries []byte) (groups Groups) {
-	if len(queries) == 0 {
-		return 0
-	}
-	h := &table.history
-	horizon, safeRevision, isValid := readVarintPair(&queries)
-	if isValid {
-		h.raiseHorizon(writer, int64(horizon))
-	}
-	for isValid && len(queries) > 0 {
-		var subject, minRevision uint64
-		subject, minRevision, isValid = readVarintPair(&queries)
-		groups |= h.findHolders(writer, subject, int64(minRevision))
-	}
-	if !isValid || int64(safeRevision) < h.completeRevision.Load() {
-		return AllGroups
-	}
-	return groups
 }
 
 // HolderReport is the leader's answer to the queries of one write.
@@ -193,17 +167,34 @@ type HolderReport struct {
 	safeRevision int64
 	// groups is 0 if the write has no queries.
 	groups Groups
+	// members is the value of wire.FieldFormerMembers.
+	members string
 }
 
-// StartHolderReport is FindFormerHolders on the leader of term.
+// StartHolderReport follows BeginWrite on the leader of term, and finds the holders other than the writer that its queries
+// select. It precedes the apply, so what a holder has committed before a release is visible to the write.
 func (table *Table) StartHolderReport(term uint64, request *wire.Operation) HolderReport {
 	if request.HolderQueries == "" {
 		return HolderReport{term: term}
 	}
-	queries := []byte(request.HolderQueries)
-	groups := Reported | table.FindFormerHolders(request.Holder, queries)
-	_, safeRevision, _ := readVarintPair(&queries)
-	return HolderReport{term, int64(safeRevision), groups}
+	h, queries := &table.history, []byte(request.HolderQueries)
+	horizon, safeRevision, isValid := readVarintPair(&queries)
+	if isValid {
+		h.raiseHorizon(request.Holder, int64(horizon))
+	}
+	var search holderSearch
+	for isValid && len(queries) > 0 {
+		var subject, minRevision uint64
+		subject, minRevision, isValid = readVarintPair(&queries)
+		h.findHolders(request.Holder, subject, int64(minRevision), &search)
+	}
+	report := HolderReport{term: term, safeRevision: int64(safeRevision), groups: Reported | search.groups}
+	if !isValid || report.safeRevision < h.completeRevision.Load() {
+		report.groups = AllGroups
+	} else if !search.lacksMember {
+		report.members = string(AppendMembers(nil, search.members))
+	}
+	return report
 }
 
 // AppendHolderReport completes the response of every applied write, which starts at offset in response.
@@ -215,9 +206,10 @@ func (table *Table) AppendHolderReport(response []byte, offset int, report Holde
 	if report.groups == 0 {
 		return response
 	} else if report.safeRevision < h.completeRevision.Load() {
-		report.groups = AllGroups
+		report.groups, report.members = AllGroups, ""
 	}
 	encoder := wire.Encoder{Buffer: response}
 	encoder.AppendInteger(wire.FieldFormerHolders, int64(report.groups))
+	encoder.AppendBytes(wire.FieldFormerMembers, report.members)
 	return encoder.Buffer
 }

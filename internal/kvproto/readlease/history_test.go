@@ -16,11 +16,15 @@ const (
 )
 
 func recordTestLease(table *Table, holder uint64, revision int64) {
+	recordMemberLease(table, holder, 0, revision)
+}
+
+func recordMemberLease(table *Table, holder, member uint64, revision int64) {
 	const fieldModRevision, fieldValue = 3, 5
 	var pair wire.Encoder
 	pair.AppendInteger(fieldModRevision, revision)
 	pair.AppendBytes(fieldValue, string(binary.AppendUvarint(nil, testSubject)))
-	table.history.recordLease(holder, string(pair.Buffer), revision)
+	table.history.recordLease(holder, member, string(pair.Buffer), revision)
 }
 
 // reportedWrite is a write that asks for the holders of testSubject, and is applied at testRevision.
@@ -72,4 +76,28 @@ func TestHistoryIsBounded(t *testing.T) {
 	oldestRevision := shard.leases[0].readRevision
 	require.Equal(t, AllGroups, reportedWrite{safeRevision: oldestRevision - 1}.getReport(table))
 	require.Equal(t, onlyTestMember, reportedWrite{safeRevision: oldestRevision}.getReport(table))
+}
+
+func TestReportNamesTheMembersIfTheyAreFewAndKnown(t *testing.T) {
+	table := NewTable()
+	readHolders := func() Holders {
+		queries := AppendHolderQuery(AppendHorizons(nil, 0, 0), testSubject, 0)
+		report := table.StartHolderReport(0, &wire.Operation{HolderQueries: string(queries)})
+		return DecodeHolders(report.groups, report.members)
+	}
+	require.True(t, readHolders().IsEmpty())
+	for index := range uint64(maxReportedMembers) {
+		member := testMember + index*groupCount
+		recordMemberLease(table, NewHolderID(member), member, testRevision)
+		recordMemberLease(table, NewHolderID(member), member, testRevision)
+		require.True(t, readHolders().HasMember(member))
+		require.False(t, readHolders().HasMember(member+groupCount))
+	}
+	recordMemberLease(table, NewHolderID(testMember+1), testMember+1, testRevision)
+	require.Equal(t, Holders{Groups: 1<<testMember | 1<<(testMember+1)}, readHolders())
+
+	table = NewTable()
+	recordMemberLease(table, NewHolderID(testMember), testMember, testRevision)
+	recordTestLease(table, NewHolderID(testMember+1), testRevision)
+	require.Equal(t, Holders{Groups: 1<<testMember | 1<<(testMember+1)}, readHolders(), "with a holder that sends no member")
 }

@@ -141,7 +141,7 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 			if revision == 0 {
 				revision = wire.DecodeRevision(buffer[offset:])
 			}
-			table.history.recordLease(request.Holder, pair, revision)
+			table.history.recordLease(request.Holder, request.HolderMember, pair, revision)
 		}
 		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists}, request.Success[index].Key, mark, duration) {
 			bitmap[index/8] |= 1 << (index % 8)

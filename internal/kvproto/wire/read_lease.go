@@ -15,6 +15,10 @@ const (
 	// FieldFormerHolders has queries for the holders of unreleased leases in a TxnRequest that writes, and their groups
 	// in its TxnResponse.
 	FieldFormerHolders = 11
+	// FieldHolderMember is the member that the holder belongs to, in a TxnRequest that reads.
+	FieldHolderMember = 10
+	// FieldFormerMembers has the varint members of all holders in FieldFormerHolders of a TxnResponse, if they are few and known.
+	FieldFormerMembers = 10
 )
 
 // DecodeSubject returns the varint with which the value of an encoded KeyValue begins, and its revision.

@@ -70,9 +70,9 @@ type Operation struct {
 	Success, Failure []Operation
 	// Selection is nil for a range in key order without revision filters.
 	Selection *Selection
-	// Holder and LeaseDuration belong to a transaction, and LeaseScope to a range or put. See FieldReadLease.
-	Holder        uint64
-	LeaseDuration time.Duration
+	// Holder, HolderMember and LeaseDuration belong to a transaction, and LeaseScope to a range or put. See FieldReadLease.
+	Holder, HolderMember uint64
+	LeaseDuration        time.Duration
 	// HolderQueries is the transaction's FieldFormerHolders.
 	HolderQueries string
 	LeaseScope    LeaseScope
@@ -313,6 +313,8 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			err, failure = parser.parseRequestOp(&failure[0], field.Bytes, depth), failure[1:]
 		case FieldReadLease:
 			txn.Holder = uint64(field.Integer)
+		case FieldHolderMember:
+			txn.HolderMember = uint64(field.Integer)
 		case FieldFormerHolders:
 			txn.HolderQueries = field.Bytes
 		case FieldLeaseDuration:

@@ -55,7 +55,7 @@ func (m *Manager) notifyInEpoch(ctx context.Context, n *File, round lock.Round) 
 		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), round)
 		if errors.Is(err, lock.ErrSharedRoundDue) {
 			if round.MayShare = false; m.tryWaitForSharedRound(ctx) {
-				round.FormerHolders, round.MayDelegate = 0, false // A key from the shared round can be later than the delegates' listing.
+				round.FormerHolders, round.MayDelegate = readlease.Holders{}, false // A key from the shared round can be later than the delegates' listing.
 			}
 			continue
 		} else if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
@@ -64,7 +64,7 @@ func (m *Manager) notifyInEpoch(ctx context.Context, n *File, round lock.Round) 
 		if isConfirmed, err := m.advanceEpoch(ctx); err != nil {
 			return lock.Subscribers{}, err
 		} else if !isConfirmed {
-			round.FormerHolders, round.MayShare = readlease.AllGroups, false
+			round.FormerHolders, round.MayShare = readlease.AllHolders, false
 		}
 	}
 }

@@ -39,9 +39,9 @@ type notifier struct {
 	changeCount     atomic.Int64
 	changedRevision txn.Watermark
 	rounds          wait.SharedTask
-	// formerHolders has the readlease.Groups for the next round. The leases on versions before reportedRevision are
+	// formerHolders, which may be nil, is for the next round. The leases on versions before reportedRevision are
 	// in it, or were in an earlier round.
-	formerHolders    atomic.Uint64
+	formerHolders    atomic.Pointer[readlease.Holders]
 	reportedRevision txn.Watermark
 	// notifiedVersion is 1 plus the meta.Inode.AttributeVersion of this node's last commit that has affected kernels. The node
 	// that committed any other version may not have notified yet, or have died.
@@ -216,16 +216,33 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	return revision, nil
 }
 
-func (o *notifier) noteChange(change txn.Change, revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Groups) {
-	if mayHaveSubscribers || formerHolders != 0 {
+func (o *notifier) noteChange(change txn.Change, revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Holders) {
+	if mayHaveSubscribers || !formerHolders.IsEmpty() {
 		if !change.IsSharedAppend {
 			o.hasOtherChange.Store(true)
 		}
-		o.formerHolders.Or(uint64(formerHolders))
+		o.addFormerHolders(formerHolders)
 		o.changedRevision.RaiseTo(revision)
 		o.changeCount.Add(1)
 	}
 	o.reportedRevision.RaiseTo(revision)
+}
+
+func (o *notifier) addFormerHolders(added readlease.Holders) {
+	for isAdded := added.IsEmpty(); !isAdded; {
+		previous, next := o.formerHolders.Load(), added
+		if previous != nil {
+			next = previous.Merge(added)
+		}
+		isAdded = o.formerHolders.CompareAndSwap(previous, &next)
+	}
+}
+
+func (o *notifier) takeFormerHolders() readlease.Holders {
+	if holders := o.formerHolders.Swap(nil); holders != nil {
+		return *holders
+	}
+	return readlease.Holders{}
 }
 
 // CommitPublication is CommitChanges for the next version of a file that is locked exclusively or being compacted.
@@ -250,7 +267,7 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 	return o.rounds.RunUntil(ctx, o.changeCount.Load(), func() (int64, error) {
 		changeCount := o.changeCount.Load()
 		revision := o.changedRevision.Load()
-		round := lock.Round{FormerHolders: readlease.Groups(o.formerHolders.Swap(0)), MayDelegate: !o.hasOtherChange.Swap(false)}
+		round := lock.Round{FormerHolders: o.takeFormerHolders(), MayDelegate: !o.hasOtherChange.Swap(false)}
 		if inline := o.lastInline.Load(); inline != nil && inline.sender == m.incarnation.ID && inline.revision == revision {
 			round.Notified = inline.recipients
 		}
@@ -262,7 +279,7 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 			err = m.files.RefreshKernelCopy(ctx, n.inode)
 		}
 		if o.knownSubscribers.Store(&subscribers); err != nil {
-			o.formerHolders.Or(uint64(round.FormerHolders))
+			o.addFormerHolders(round.FormerHolders)
 			o.hasOtherChange.Store(true)
 		}
 		return changeCount, err

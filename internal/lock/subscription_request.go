@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
@@ -15,6 +16,8 @@ const (
 	subscriptionRequestSuffix = 5
 	// MinSharedRoundMembers is the number of members from which the writers share one notification of all of them.
 	MinSharedRoundMembers = 64
+	// requestStallTimeout is how long RequestSubscriptions waits for the next acknowledgement. Only the time between answered reads counts.
+	requestStallTimeout = 8 * time.Second
 )
 
 // ErrSharedRoundDue reports a Round with MayShare that would notify all members, and has sent nothing.
@@ -25,35 +28,55 @@ func IsSubscriptionRequest(recallKey string) bool {
 	return meta.GetKeyNumber(recallKey, 3) == subscriptionRequestSuffix
 }
 
-// RequestSubscriptions returns once each member, including this one, has committed PlanAcknowledgement or has lost its lease.
+// RequestSubscriptions returns once each member, including this one, has committed PlanAcknowledgement, has lost its lease, or is in
+// stalled. Those are alive, and none has acknowledged for requestStallTimeout, so an overload or a death does not end the wait.
 // It sends all keys before it waits, so that the leases of dead members end together. An incarnation must make one call at a time.
-func (m *Manager) RequestSubscriptions(ctx context.Context) error {
+func (m *Manager) RequestSubscriptions(ctx context.Context) (stalled []uint64, err error) {
 	acknowledgements := m.addListener(getAcknowledgementTopic(meta.RootInode, 0))
 	defer acknowledgements.close()
 	snapshot, err := m.incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassAlive.Key()), KeysOnly: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var pending []uint64
 	for _, pair := range snapshot.Results[0].Pairs {
 		pending = append(pending, meta.GetKeyNumber(pair.Key, 0))
 	}
+	var stalledFor time.Duration
 	for step := (*notification).send; ; step = (*notification).readAcknowledgements {
 		var remaining []uint64
 		for recipients := range slices.Chunk(pending, kv.MaxWidth) {
 			n := notification{sender: m.incarnation, inode: meta.RootInode, pending: recipients, endsWithLease: true, suffix: subscriptionRequestSuffix}
 			if err := step(&n, ctx); err != nil {
-				return err
+				return nil, err
 			}
 			remaining = append(remaining, n.pending...)
 		}
-		if pending = remaining; len(pending) == 0 {
-			return nil
+		if len(remaining) < len(pending) {
+			stalledFor = 0
 		}
+		if pending = remaining; len(pending) == 0 {
+			return nil, nil
+		} else if stalledFor >= requestStallTimeout {
+			if areAlive, err := m.readAreAlive(ctx, pending); areAlive || err != nil {
+				return pending, err
+			}
+		}
+		start := m.incarnation.Now()
 		acknowledgements.minWakeUpCount = int64(len(pending))
 		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, pending); err != nil {
-			return err
+			return nil, err
 		}
 		acknowledgements.wakeUpCount.Store(0)
+		stalledFor += min(m.incarnation.Now()-start, membership.HeartbeatInterval)
 	}
+}
+
+func (m *Manager) readAreAlive(ctx context.Context, ids []uint64) (bool, error) {
+	for _, id := range ids {
+		if isAlive, err := membership.ReadIsAlive(ctx, m.incarnation.Client, id); !isAlive || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }

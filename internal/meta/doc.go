@@ -126,7 +126,8 @@
 //   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is confirmed, and otherwise 1. A node deletes it if a full store
 //     refuses its "n" or "P" key
 //   - "=" | 0 or 1 | Version 4. A shared round of subscription requests rewrites the empty key 0 at its start, and at its end stores the
-//     uint revision of that in key 1. That value counts only for a change that precedes the write of key 1
+//     uint revision of that in key 1, and the uint id of each member that has not acknowledged.
+//     That value counts only for a change that precedes the write of key 1
 //   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards.
 //     In version 4, a zero byte after that lets the holder keep a lock of the size and extents
 //   - "R" | incarnation, 0, inode, subtopic | Empty, version 2: a wake-up, which its recipient deletes. The subtopic is 0 for a queue,

@@ -54,8 +54,10 @@ func (m *Manager) notifyInEpoch(ctx context.Context, n *File, round lock.Round) 
 	for round.MayShare = true; ; {
 		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), round)
 		if errors.Is(err, lock.ErrSharedRoundDue) {
-			if round.MayShare = false; m.tryWaitForSharedRound(ctx) {
-				round.FormerHolders, round.MayDelegate = readlease.Holders{}, false // A key from the shared round can be later than the delegates' listing.
+			round.MayShare = false
+			if stalled, hasEnded := m.tryWaitForSharedRound(ctx); hasEnded {
+				// A key from the shared round can be later than the delegates' listing.
+				round.FormerHolders, round.MayDelegate = readlease.Holders{Members: stalled}, false
 			}
 			continue
 		} else if !errors.Is(err, lock.ErrUnconfirmedEpoch) {

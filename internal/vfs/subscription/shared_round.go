@@ -18,116 +18,118 @@ import (
 // N² notifications. Instead one writer has all members write the subscriptions that they have deferred, for all files. Each writer whose
 // change precedes that round waits for its end, and then notifies only the subscribers of its own file.
 //
-// A shared round waits for files that the change does not concern. So it runs in the background, and after sharedRoundTimeout each
-// change notifies all members itself.
+// A shared round waits for files that the change does not concern, which could deadlock. So it runs in the background, and can end
+// without some live members, which each writer then notifies itself. No timeout of a writer starts the N² notifications, because they
+// would prolong the overload that has delayed the round.
 const (
-	// sharedRoundTimeout outlasts the revocation of a dead member's lease.
-	sharedRoundTimeout = 8 * time.Second
 	// sharedRoundTakeoverDelay is the time after which a node starts a round although that of another has not ended.
 	sharedRoundTakeoverDelay = 2 * time.Second
-	sharedRoundPollInterval  = 25 * time.Millisecond
+	// A node polls after a quarter of the time that it has waited, within these bounds.
+	minSharedRoundPollInterval = 25 * time.Millisecond
+	maxSharedRoundPollInterval = 200 * time.Millisecond
 )
 
 // sharedRounds has this incarnation's wait for a shared round. Its mutex is a leaf.
 type sharedRounds struct {
 	mutex sync.Mutex
-	// coveredRevision is the start of a round that has ended.
-	coveredRevision int64
-	running         *sharedRoundWait
+	// latest is the round with the highest start among those that have ended a wait.
+	latest  meta.SharedRoundEnd
+	running *sharedRoundWait
 }
 
 type sharedRoundWait struct {
-	// deadline is a boot time.
-	deadline time.Duration
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
 }
 
-// startWaitUnlessCovered returns nil if a round has covered revision.
-func (m *Manager) startWaitUnlessCovered(revision int64) *sharedRoundWait {
+// startWaitUnlessCovered returns the wait, or nil and a round that has covered revision.
+func (m *Manager) startWaitUnlessCovered(revision int64) (*sharedRoundWait, meta.SharedRoundEnd) {
 	s := &m.sharedRounds
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.coveredRevision >= revision {
-		return nil
+	if s.latest.StartRevision >= revision {
+		return nil, s.latest
 	} else if s.running == nil {
-		running := &sharedRoundWait{deadline: m.incarnation.Now() + sharedRoundTimeout, done: make(chan struct{})}
+		running := &sharedRoundWait{done: make(chan struct{})}
 		s.running = running
 		go func() {
-			coveredRevision, err := m.joinOrLeadRound(m.incarnation.Lifetime, revision)
+			end, err := m.joinOrLeadRound(m.incarnation.Lifetime, revision)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.coveredRevision, s.running, running.err = max(s.coveredRevision, coveredRevision), nil, err
+			if s.running, running.err = nil, err; end.StartRevision > s.latest.StartRevision {
+				s.latest = end
+			}
 			close(running.done)
 		}()
 	}
-	return s.running
+	return s.running, meta.SharedRoundEnd{}
 }
 
-// tryWaitForSharedRound reports whether each member has acknowledged a round that began after this node's commits, or has lost its lease.
-func (m *Manager) tryWaitForSharedRound(ctx context.Context) bool {
+// tryWaitForSharedRound reports whether each member outside stalled has acknowledged a round that began after this node's commits, or has lost its lease.
+func (m *Manager) tryWaitForSharedRound(ctx context.Context) (stalled []uint64, hasEnded bool) {
 	for revision := m.incarnation.Client.GetRevision(); ; {
-		running := m.startWaitUnlessCovered(revision)
+		running, end := m.startWaitUnlessCovered(revision)
 		if running == nil {
-			return true
+			return end.StalledMembers, true
 		}
 		select {
 		case <-running.done:
 			if running.err != nil {
-				return false
+				return nil, false
 			}
-		case <-time.After(running.deadline - m.incarnation.Now()):
-			return false
 		case <-ctx.Done():
-			return false
+			return nil, false
 		}
 	}
 }
 
-// joinOrLeadRound returns the start of a round that has ended, which is at least revision, or 0 and an error.
-func (m *Manager) joinOrLeadRound(ctx context.Context, revision int64) (int64, error) {
+// joinOrLeadRound returns a round that has started at revision or later, or the zero value and an error.
+func (m *Manager) joinOrLeadRound(ctx context.Context, revision int64) (meta.SharedRoundEnd, error) {
 	var seenRevision int64
 	var seenAt time.Duration
-	for {
+	for startedAt := m.incarnation.Now(); ; {
 		snapshot, err := m.incarnation.Client.Read(ctx, kv.Get(meta.SharedRoundStartKey), kv.Get(meta.SharedRoundEndKey))
 		if err != nil {
-			return 0, err
+			return meta.SharedRoundEnd{}, err
 		}
 		start, end := snapshot.Results[0].GetFirst(), snapshot.Results[1].GetFirst()
 		// A value from before revision can be that of another store, from which the volume was migrated or restored.
-		if covered, err := meta.DecodeNumber(end.Value); err == nil && end.ModRevision > revision && int64(covered) >= revision {
-			return int64(covered), nil
+		if ended, err := meta.DecodeSharedRoundEnd(end.Value); err == nil && end.ModRevision > revision && ended.StartRevision >= revision {
+			return ended, nil
 		} else if start.ModRevision != seenRevision {
 			seenRevision, seenAt = start.ModRevision, m.incarnation.Now()
 		}
 		if start.ModRevision <= end.ModRevision || m.incarnation.Now()-seenAt > sharedRoundTakeoverDelay {
-			if covered, err := m.leadRound(ctx, start); !errors.Is(err, kv.ErrConflict) {
-				return covered, err
+			if ended, err := m.leadRound(ctx, start); !errors.Is(err, kv.ErrConflict) {
+				return ended, err
 			}
 		}
-		if err := wait.Sleep(ctx, sharedRoundPollInterval); err != nil {
-			return 0, err
+		if err := wait.Sleep(ctx, min(max((m.incarnation.Now()-startedAt)/4, minSharedRoundPollInterval), maxSharedRoundPollInterval)); err != nil {
+			return meta.SharedRoundEnd{}, err
 		}
 	}
 }
 
 // leadRound returns kv.ErrConflict if another node has rewritten start. Rounds may overlap, so that test only saves work.
-func (m *Manager) leadRound(ctx context.Context, start kv.Pair) (int64, error) {
+func (m *Manager) leadRound(ctx context.Context, start kv.Pair) (meta.SharedRoundEnd, error) {
 	var operation, completion kv.Operation
 	operation.RequireRevision(meta.SharedRoundStartKey, start.ModRevision)
 	operation.Put(meta.SharedRoundStartKey, nil)
 	revision, err := m.incarnation.Committer.Commit(&operation)
 	if err != nil {
-		return 0, err
-	} else if err := m.config.Locks.RequestSubscriptions(ctx); err != nil {
-		return 0, err
+		return meta.SharedRoundEnd{}, err
 	}
-	completion.Put(meta.SharedRoundEndKey, meta.EncodeNumber(uint64(revision)))
+	stalled, err := m.config.Locks.RequestSubscriptions(ctx)
+	if err != nil {
+		return meta.SharedRoundEnd{}, err
+	}
+	end := meta.SharedRoundEnd{StartRevision: revision, StalledMembers: stalled}
+	completion.Put(meta.SharedRoundEndKey, end.Encode())
 	if _, err := m.incarnation.Committer.Commit(&completion); err != nil {
-		return 0, err
+		return meta.SharedRoundEnd{}, err
 	}
-	return revision, nil
+	return end, nil
 }
 
 // ServeSubscriptionRequest acknowledges once each open file has its key or a current kernel. After a failure the key is reported again.

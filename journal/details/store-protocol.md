@@ -32,4 +32,5 @@ The client sends `leasefs frames 1` and four CRLF, and the server repeats that. 
 A write can ask for the holders of unreleased leases. Field 11 of its `TxnRequest` has pairs
 of varints. The first has the revisions before which this client, and all that matter to it, have released their leases. Each other has
 the varint with which a leased value begins, and its lowest revision. In field 11 of the `TxnResponse`, bit 63 is set, and for each holder the bit of
-its id modulo 64. All bits are set if the leader may not know such a lease, as after an election.
+its id modulo 64. All bits are set if the leader may not know such a lease, as after an election. Field 10 of a read names the
+client's member. If at most 32 members hold the leases, and all are named, field 10 of the `TxnResponse` lists them as varints.

@@ -1,5 +1,6 @@
 // Nodescale starts a local cluster with many nodes, publishes on all of them, and then kills the store's leader, a quarter of the
-// nodes, and both. It prints its results last, and fails after a wrong answer, a failed call or the fence of a surviving node.
+// nodes, and both. It logs each phase as it ends, repeats the results last, and fails after a wrong answer, a failed call or the fence
+// of a surviving node. It saves profiles of a phase that overruns.
 //
 //	go run ./test/cmd/nodescale -nodes 500
 package main
@@ -27,13 +28,16 @@ import (
 )
 
 var (
-	nodeCount     = flag.Int("nodes", 500, "number of nodes")
-	memoryLimit   = flag.String("memory-limit", "48MiB", "--memory-limit of each node")
-	diskSize      = flag.String("disk-size", "256GiB", "size of the sparse disk file")
-	binaryPath    = flag.String("binary", "", "leasefs program to run (default: build ./cmd/leasefs)")
-	ratePerNode   = flag.Int("rate", 10, "files/s of each node in 'bench publish'")
-	probeInterval = flag.Duration("probe-interval", 250*time.Millisecond, "pause between the probes of one kind on one node")
-	phaseDuration = flag.Duration("phase", 15*time.Second, "duration of 'bench publish', and of the probes after each fault")
+	nodeCount        = flag.Int("nodes", 500, "number of nodes")
+	memoryLimit      = flag.String("memory-limit", "48MiB", "--memory-limit of each node")
+	diskSize         = flag.String("disk-size", "256GiB", "size of the sparse disk file")
+	binaryPath       = flag.String("binary", "", "leasefs program to run (default: build ./cmd/leasefs)")
+	ratePerNode      = flag.Int("rate", 10, "files/s of each node in 'bench publish'")
+	probeInterval    = flag.Duration("probe-interval", 250*time.Millisecond, "pause between the probes of one kind on one node")
+	phaseDuration    = flag.Duration("phase", 15*time.Second, "duration of 'bench publish', and of the probes after each fault")
+	faultNames       = flag.String("faults", "none,leader,quarter,both", "the faults to run, in order")
+	callTimeout      = flag.Duration("call-timeout", time.Minute, "time after the end of a phase at which a pending probe fails the run")
+	profileDirectory = flag.String("profiles", filepath.Join(os.TempDir(), "nodescale-profiles"), "directory for the profiles of a phase that overruns")
 )
 
 // cluster is one run. results has the lines that it prints last.
@@ -47,6 +51,11 @@ type cluster struct {
 func main() {
 	if flag.Parse(); *nodeCount < 4 {
 		log.Fatalf("-nodes is %d, expected at least 4", *nodeCount)
+	}
+	for name := range strings.SplitSeq(*faultNames, ",") {
+		if _, isKnown := faultsByName[name]; !isKnown {
+			log.Fatalf("-faults has %q, expected none, leader, quarter or both", name)
+		}
 	}
 	directory, err := os.MkdirTemp("", "nodescale")
 	if err != nil {
@@ -79,7 +88,7 @@ func (c *cluster) addResult(format string, arguments ...any) {
 // runCommand returns the standard output of a leasefs command on the cluster.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.binary, append(arguments, "--dir", c.directory)...)
-	command.Env, command.Stderr = append(os.Environ(), "LEASEFS_MEMORY_LIMIT="+*memoryLimit), os.Stderr
+	command.Env, command.Stderr = append(os.Environ(), "LEASEFS_MEMORY_LIMIT="+*memoryLimit, "LEASEFS_PPROF=true"), os.Stderr
 	output, err := command.Output()
 	if err != nil {
 		return output, fmt.Errorf("leasefs %s: %w\n%s", strings.Join(arguments, " "), err, output)
@@ -116,13 +125,16 @@ func (c *cluster) runPhases(ctx context.Context) error {
 		return err
 	}
 	c.addResult("%d nodes started in %.1f s", *nodeCount, time.Since(start).Seconds())
+	stopProfiles := c.startOverrunProfiles("publish", *phaseDuration+overrunInterval, c.state.Nodes)
 	output, err := c.runCommand(ctx, "bench", "publish", "--rate", strconv.Itoa(*ratePerNode**nodeCount), "--workers", "2",
 		"--warmup", "3s", "--retention", "2s", "--duration", phaseDuration.String())
-	if err != nil {
+	if stopProfiles(); err != nil {
 		return err
 	}
-	c.addResult("%s\nprobes of the surviving nodes: p99/maximum in ms", strings.TrimSpace(string(output)))
-	for _, f := range []fault{{"none", false, false}, {"leader", true, false}, {"quarter", false, true}, {"both", true, true}} {
+	c.addResult("%s\nprobes of the surviving nodes: median/p99/maximum in ms", strings.TrimSpace(string(output)))
+	for index, name := range strings.Split(*faultNames, ",") {
+		f := faultsByName[name]
+		f.name = fmt.Sprint(index+1, "-", name)
 		if err := c.runFault(ctx, f); err != nil {
 			return fmt.Errorf("fault %q: %w", f.name, err)
 		}
@@ -135,6 +147,8 @@ type fault struct {
 	name                    string
 	killsLeader, killsNodes bool
 }
+
+var faultsByName = map[string]fault{"none": {}, "leader": {killsLeader: true}, "quarter": {killsNodes: true}, "both": {killsLeader: true, killsNodes: true}}
 
 // runFault probes on all nodes, so that the victims own areas and locks, and then restarts the victims.
 func (c *cluster) runFault(ctx context.Context, f fault) error {
@@ -151,13 +165,20 @@ func (c *cluster) runFault(ctx context.Context, f fault) error {
 	if err != nil {
 		return err
 	}
+	defer c.startOverrunProfiles(f.name, warmup+*phaseDuration, survivors)()
 	err = wait.Sleep(ctx, warmup)
+	replicas, nodes := listReplicaProcesses(c.state.Replicas), []localcluster.Process{}
+	for _, node := range survivors {
+		nodes = append(nodes, node.Process)
+	}
+	cpu := sampleCPU(slices.Concat(replicas, nodes))
 	probes.isMeasuring.Store(true)
 	for _, victim := range victims {
 		err = errors.Join(err, victim.Signal(syscall.SIGKILL))
 	}
-	err = errors.Join(err, wait.Sleep(ctx, *phaseDuration))
-	summary, probeErr := probes.stopAndSummarize()
+	err = errors.Join(err, wait.Sleep(ctx, *phaseDuration), probes.stop(ctx))
+	summary, probeErr := probes.summarize()
+	c.addResult("%-9s %s; cores: replicas %.2f, nodes %.2f", f.name, summary, cpu.measureCores(replicas), cpu.measureCores(nodes))
 	if c.failures = append(c.failures, probeErr); err != nil {
 		return err
 	}
@@ -171,7 +192,8 @@ func (c *cluster) runFault(ctx context.Context, f fault) error {
 			fencedCount++
 		}
 	}
-	if c.addResult("%-7s %s; %d live nodes fenced", f.name, summary, fencedCount); fencedCount > 0 {
+	if fencedCount > 0 {
+		c.addResult("%-9s %d live nodes fenced", f.name, fencedCount)
 		c.failures = append(c.failures, fmt.Errorf("fault %q: %d live nodes were fenced", f.name, fencedCount))
 	}
 	return c.startProcesses(ctx)

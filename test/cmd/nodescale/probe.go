@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -113,13 +114,31 @@ func (p *probeSet) repeatProbe(kind probeKind, writerDirectory, readerDirectory 
 	}
 }
 
-func (p *probeSet) stopAndSummarize() (string, error) {
+// stop waits for the pending probes, at most for -call-timeout.
+func (p *probeSet) stop(ctx context.Context) error {
 	p.isStopped.Store(true)
-	p.loops.Wait()
+	stopped := make(chan struct{})
+	go func() {
+		p.loops.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(*callTimeout):
+		return fmt.Errorf("probes are still pending after -call-timeout %v", *callTimeout)
+	}
+}
+
+func (p *probeSet) summarize() (string, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	var columns []string
 	for _, kind := range probeKinds {
 		if sorted := slices.Sorted(slices.Values(p.latencies[kind.name])); len(sorted) > 0 {
-			columns = append(columns, fmt.Sprintf("%s %d/%d", kind.name, sorted[len(sorted)*99/100].Milliseconds(), sorted[len(sorted)-1].Milliseconds()))
+			columns = append(columns, fmt.Sprintf("%s %d/%d/%d", kind.name, sorted[len(sorted)/2].Milliseconds(), sorted[len(sorted)*99/100].Milliseconds(), sorted[len(sorted)-1].Milliseconds()))
 		}
 	}
 	return fmt.Sprintf("%s; %d errors", strings.Join(columns, ", "), len(p.failures)), errors.Join(p.failures...)

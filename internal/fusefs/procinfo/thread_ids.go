@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,8 @@ const (
 // IDPosition is a state of the kernel's allocator of thread ids. The zero value is unknown.
 type IDPosition struct {
 	lastID uint32
-	// epoch is equal for two positions only if the ids have not wrapped around between them.
-	epoch uint64
+	// epoch is equal for two positions only if wrapCount includes each wrap-around of the ids between them.
+	epoch, wrapCount uint64
 }
 
 // idSampler has the latest sample of all callers, so an epoch lasts as long as any of them samples often enough.
@@ -56,8 +57,10 @@ func (r *Reader) ReadIDPosition() IDPosition {
 	id, _ := strconv.ParseUint(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 32)
 	if id == 0 {
 		return IDPosition{}
-	} else if uint32(id) < s.position.lastID || time.Since(s.startedAt) > maxSampleInterval {
+	} else if time.Since(s.startedAt) > maxSampleInterval {
 		s.position.epoch++
+	} else if uint32(id) < s.position.lastID {
+		s.position.wrapCount++
 	}
 	s.position.lastID, s.startedAt = uint32(id), startedAt
 	return s.position
@@ -67,28 +70,50 @@ func (r *Reader) ReadIDPosition() IDPosition {
 // inspects either the new ids or the children of each thread, whichever costs less.
 func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 	end := r.ReadIDPosition()
-	if !start.precedes(end) {
+	ranges, isKnown := r.findAssignedIDs(start, end)
+	if !isKnown {
 		return r.ListDescendants(process)
 	}
 	getBudget := sync.OnceValue(func() int { return threadCost * (r.countThreads(process) + 2) })
-	cost := int(end.lastID - start.lastID)
+	cost := ranges[0].countIDs() + ranges[1].countIDs()
 	if cost > threadCost && cost > getBudget() {
 		return r.ListDescendants(process)
 	}
 	var processes []uint32
-	for id := start.lastID + 1; id <= end.lastID; id++ {
-		if r.probeThread(id, id) == unix.ESRCH {
-			continue
-		} else if cost += lineageCost; cost > getBudget() {
-			return r.ListDescendants(process)
+	for _, ids := range ranges {
+		for id := ids.start; id < ids.end; id++ {
+			if r.probeThread(id, id) == unix.ESRCH {
+				continue
+			} else if cost += lineageCost; cost > getBudget() {
+				return r.ListDescendants(process)
+			}
+			processes = append(processes, id)
 		}
-		processes = append(processes, id)
 	}
 	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) })
 }
 
+// idRange excludes end.
+type idRange struct{ start, end uint32 }
+
+func (r idRange) countIDs() int { return int(r.end - r.start) }
+
+// findAssignedIDs returns ranges with each id that was assigned between start and end.
+func (r *Reader) findAssignedIDs(start, end IDPosition) (ranges [2]idRange, isKnown bool) {
+	if start.precedes(end) {
+		return [2]idRange{{start.lastID + 1, end.lastID + 1}}, true
+	} else if start.epoch == 0 || start.epoch != end.epoch || start.wrapCount+1 != end.wrapCount || end.lastID > start.lastID {
+		return ranges, false
+	}
+	content, _ := readFile(r.root + "/sys/kernel/pid_max")
+	limit, _ := strconv.ParseUint(strings.TrimSpace(content), 10, 32)
+	return [2]idRange{{start.lastID + 1, uint32(limit)}, {1, end.lastID + 1}}, uint32(limit) > start.lastID
+}
+
 // precedes reports whether each id that was assigned between p and end is above that of p, and not above that of end.
-func (p IDPosition) precedes(end IDPosition) bool { return p.epoch != 0 && p.epoch == end.epoch }
+func (p IDPosition) precedes(end IDPosition) bool {
+	return p.epoch != 0 && p.epoch == end.epoch && p.wrapCount == end.wrapCount
+}
 
 // countThreads is an estimate, which is negative for an unknown process.
 func (r *Reader) countThreads(process uint32) int {

@@ -81,3 +81,40 @@ func TestNewDescendantsAreFoundByEitherSearch(t *testing.T) {
 		})
 	}
 }
+
+func TestNewDescendantsAfterAWrapAround(t *testing.T) {
+	newProcesses, allProcesses := []uint32{39, 3}, []uint32{11, 39, 3}
+	for name, test := range map[string]struct {
+		idLimit  string
+		lastIDs  []int
+		expected []uint32
+	}{
+		"one wrap-around":  {"40\n", []int{3}, newProcesses},
+		"two wrap-arounds": {"40\n", []int{5, 3}, allProcesses},
+		"ids overtake":     {"40\n", []int{3, 38}, allProcesses},
+		"unknown limit":    {"", []int{3}, allProcesses},
+		"lowered limit":    {"30\n", []int{3}, allProcesses},
+	} {
+		t.Run(name, func(t *testing.T) {
+			contentByPath := map[string]string{"loadavg": "0.00 0.00 0.00 1/9 37\n", "10/task/10/children": "11 39 3 ", "sys/kernel/pid_max": test.idLimit}
+			for process, parent := range map[int]int{1: 0, 10: 1, 11: 10, 39: 10, 3: 10} {
+				contentByPath[fmt.Sprint(process, "/status")] = fmt.Sprintf("Tgid:\t%d\nPPid:\t%d\n", process, parent)
+			}
+			for thread := range 100 {
+				contentByPath[fmt.Sprint("10/task/", 1000+thread, "/children")] = ""
+			}
+			reader := createFake(t, contentByPath)
+			if reader.countThreads(10) < 100 { // The file system counts no subdirectories.
+				test.expected = allProcesses
+			}
+			synctest.Test(t, func(t *testing.T) {
+				start := reader.ReadIDPosition()
+				for _, lastID := range test.lastIDs {
+					require.NoError(t, os.WriteFile(reader.root+"/loadavg", fmt.Appendf(nil, "0.00 0.00 0.00 1/9 %d\n", lastID), 0o600))
+					reader.ReadIDPosition()
+				}
+				require.Equal(t, test.expected, reader.ListNewDescendants(10, start))
+			})
+		})
+	}
+}

@@ -12,6 +12,9 @@ import (
 // x32Bit marks the number of a call with the x32 ABI, whose arguments the node does not decode.
 const x32Bit = 1 << 30
 
+// maxInlineFaultBytes is the longest call whose pages take less time to read than an isolated thread takes to start.
+const maxInlineFaultBytes = 16 << 20
+
 // writePlacement says where the data of a write goes.
 type writePlacement int
 
@@ -80,13 +83,17 @@ func (s *Server) admitSplitWrite(ctx context.Context, write writeCall, r transfe
 	length = max(min(write.length, s.proc.ReadFileSizeLimit(ctx, r.thread)-r.offset), uint64(r.length))
 	buffers := sliceBuffers(write.memory.listBuffers(), uint64(r.length), length)
 	defer s.device.SuspendMemoryLimit()()
-	exit, err := runOnIsolatedThread(ctx, func() error {
+	faultIn := func() error {
 		// A copy costs the caller memory, and a stalled overwrite gives up the lock after a moment.
 		if err := s.proc.FaultInBuffers(r.thread, buffers); err != nil || write.placement != atEnd {
 			return err
 		}
 		return s.proc.ReplaceZeroPages(r.thread, buffers)
-	})
+	}
+	if length <= maxInlineFaultBytes && s.proc.HasOnlyAnonymousPages(r.thread, buffers) {
+		return length, faultIn()
+	}
+	exit, err := runOnIsolatedThread(ctx, faultIn)
 	exit()
 	return length, err
 }

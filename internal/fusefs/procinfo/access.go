@@ -30,7 +30,7 @@ func (r *Reader) CheckAccess(ctx context.Context, thread uint32) error {
 		return errOutsideNamespace
 	}
 	var line [256]byte
-	if _, err := r.readCallFile(ctx, thread, line[:], ctx.Err() == nil); err != nil {
+	if _, err := r.readCallFile(ctx, callFileKey{thread, "syscall"}, line[:], ctx.Err() == nil); err != nil {
 		return fmt.Errorf("read the system call of thread %d: %w", thread, err)
 	}
 	return nil

@@ -9,14 +9,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The descriptors of /proc/TID/syscall are kept in a set-associative cache, because an open costs more than a read.
+// The descriptors of /proc/TID/syscall and /proc/TID/stack are kept in a set-associative cache, because an open costs more than a read.
 const (
 	callFileSetCount = 127
 	callFilesPerSet  = 16
 )
 
+type callFileKey struct {
+	thread uint32
+	name   string
+}
+
 type callFile struct {
-	thread     uint32
+	callFileKey
 	descriptor int
 }
 
@@ -27,8 +32,8 @@ type callFileSet struct {
 }
 
 // readCallFile takes the descriptor out of the cache during the read, so that a blocked read delays no other.
-func (r *Reader) readCallFile(ctx context.Context, thread uint32, line []byte, awaitsReply bool) (int, error) {
-	if file, isCached := r.takeCallFile(thread); isCached {
+func (r *Reader) readCallFile(ctx context.Context, key callFileKey, line []byte, awaitsReply bool) (int, error) {
+	if file, isCached := r.takeCallFile(key); isCached {
 		if length, err := file.read(line, awaitsReply); err == nil {
 			r.cacheCallFile(file, false)
 			return length, nil
@@ -37,22 +42,22 @@ func (r *Reader) readCallFile(ctx context.Context, thread uint32, line []byte, a
 	}
 	var descriptor int
 	err := r.retryOnResourceError(ctx, func() (err error) {
-		descriptor, err = unix.Open(r.getThreadPath(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		descriptor, err = unix.Open(r.getThreadPath(key.thread, key.name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	file := callFile{thread: thread, descriptor: descriptor}
+	file := callFile{key, descriptor}
 	defer r.cacheCallFile(file, true)
 	return file.read(line, awaitsReply)
 }
 
-func (r *Reader) takeCallFile(thread uint32) (file callFile, isCached bool) {
-	set := &r.callFiles[thread%callFileSetCount]
+func (r *Reader) takeCallFile(key callFileKey) (file callFile, isCached bool) {
+	set := &r.callFiles[key.thread%callFileSetCount]
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	index := set.findIndex(thread)
+	index := slices.IndexFunc(set.files, func(f callFile) bool { return f.callFileKey == key })
 	if index >= 0 {
 		file = set.files[index]
 		set.files = slices.Delete(set.files, index, index+1)
@@ -83,11 +88,6 @@ func (r *Reader) closeCallFiles() (closedCount int) {
 		set.mutex.Unlock()
 	}
 	return closedCount
-}
-
-// findIndex returns -1 if s has no file of thread. It requires s.mutex.
-func (s *callFileSet) findIndex(thread uint32) int {
-	return slices.IndexFunc(s.files, func(f callFile) bool { return f.thread == thread })
 }
 
 func (r *Reader) hasExited(thread uint32) bool {

@@ -72,7 +72,7 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 
 func (r *Reader) sampleCall(ctx context.Context, thread uint32, awaitsReply bool) (Call, ThreadState) {
 	var line [256]byte
-	length, _ := r.readCallFile(ctx, thread, line[:], awaitsReply)
+	length, _ := r.readCallFile(ctx, callFileKey{thread, "syscall"}, line[:], awaitsReply)
 	call, state := r.parseCall(ctx, thread, line[:length])
 	if state == BlockedInCall && call.Number == unix.SYS_CLONE { // The requests of a child count as those of its thread, and so does its call.
 		if number, arguments, isFound := childcall.FindCall(thread); isFound {

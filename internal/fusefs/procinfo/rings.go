@@ -1,12 +1,14 @@
 package procinfo
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +19,11 @@ import (
 const (
 	// maxRingBytes is IORING_MAX_ENTRIES entries of twice the size. The kernel accepts a longer mapping.
 	maxRingBytes = 32768 * 2 * uint64(unsafe.Sizeof(uring.Entry{}))
+	// maxStackBytes holds MAX_STACK_TRACE_DEPTH frames, each with a symbol of KSYM_NAME_LEN bytes, its offsets and its module.
+	maxStackBytes = 64 * (512 + 128)
 )
+
+var stackBuffers = sync.Pool{New: func() any { return new([maxStackBytes]byte) }}
 
 // ringFramePattern matches the functions of io_uring/rw.c that start a transfer, with any suffix of the compiler.
 var ringFramePattern = regexp.MustCompile(`\] (__)?io_(read|write)[+._]`)
@@ -32,11 +38,14 @@ func (r *Reader) TraceTransfer(ctx context.Context, thread uint32, call Call) (_
 	if call.Number == unix.SYS_IO_URING_ENTER {
 		return call, true
 	}
-	if stack := r.readThreadFileWithRetry(ctx, thread, "stack"); strings.Contains(stack, "] fuse_") {
-		if !call.Is32Bit && strings.Contains(strings.ToLower(stack), "int80") {
+	buffer := stackBuffers.Get().(*[maxStackBytes]byte)
+	defer stackBuffers.Put(buffer)
+	length, _ := r.readCallFile(ctx, callFileKey{thread, "stack"}, buffer[:], false)
+	if stack := buffer[:length]; bytes.Contains(stack, []byte("] fuse_")) {
+		if !call.Is32Bit && (bytes.Contains(stack, []byte("int80")) || bytes.Contains(stack, []byte("INT80"))) {
 			call = translateCompatCall(call)
 		}
-		return call, ringFramePattern.MatchString(stack)
+		return call, bytes.Contains(stack, []byte("io_")) && ringFramePattern.Match(stack)
 	}
 	// Root of a user namespace may not read a kernel stack.
 	if call.IsRead() || call.IsWrite() || call.IsSplice() || slices.Contains(otherFileCalls, call.Number) {

@@ -66,8 +66,8 @@ func (r *Reader) ReadIDPosition() IDPosition {
 	return s.position
 }
 
-// ListNewDescendants returns at least the descendants of process that have started since start. It
-// inspects either the new ids or the children of each thread, whichever costs less.
+// ListNewDescendants returns at least the descendants of process that have started since start, as have all processes between
+// them and it. It inspects either the new ids or the children of each thread, whichever costs less.
 func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 	end := r.ReadIDPosition()
 	ranges, isKnown := r.findAssignedIDs(start, end)
@@ -82,7 +82,7 @@ func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 	var processes []uint32
 	for _, ids := range ranges {
 		for id := ids.start; id < ids.end; id++ {
-			if r.probeThread(id, id) == unix.ESRCH {
+			if r.probeThread(id, id) == unix.ESRCH || r.isInUnrelatedSession(id, process, ranges) {
 				continue
 			} else if cost += lineageCost; cost > getBudget() {
 				return r.ListDescendants(process)
@@ -93,10 +93,32 @@ func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) })
 }
 
+// isInUnrelatedSession is true only if no chain of new processes leads from ancestor to process. Each link of such a chain keeps the
+// session of its parent, or starts one with its own id. The session of ancestor has never changed unless it is the leader.
+func (r *Reader) isInUnrelatedSession(process, ancestor uint32, newIDs [2]idRange) bool {
+	session, isKnown := r.getSession(process)
+	if !isKnown || newIDs[0].contains(session) || newIDs[1].contains(session) {
+		return false
+	}
+	ancestorSession, isKnown := r.getSession(ancestor)
+	return isKnown && ancestorSession != ancestor && ancestorSession != session
+}
+
+// getSession returns 0 for a session whose leader is outside this PID namespace.
+func (r *Reader) getSession(process uint32) (session uint32, isKnown bool) {
+	if !r.isHost || r.isForeign {
+		return 0, false
+	}
+	id, err := unix.Getsid(int(process))
+	return uint32(id), err == nil
+}
+
 // idRange excludes end.
 type idRange struct{ start, end uint32 }
 
 func (r idRange) countIDs() int { return int(r.end - r.start) }
+
+func (r idRange) contains(id uint32) bool { return r.start <= id && id < r.end }
 
 // findAssignedIDs returns ranges with each id that was assigned between start and end.
 func (r *Reader) findAssignedIDs(start, end IDPosition) (ranges [2]idRange, isKnown bool) {

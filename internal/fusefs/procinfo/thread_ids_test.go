@@ -3,7 +3,9 @@ package procinfo
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,4 +119,28 @@ func TestNewDescendantsAfterAWrapAround(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSessionExcludesOnlyProcessesThatNoNewChainReaches(t *testing.T) {
+	startSessionLeader := func() (leader, member uint32) {
+		command := exec.CommandContext(t.Context(), "sh", "-c", "exec 3<&0; cat <&3 & echo $!; wait")
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		input, err := command.StdinPipe()
+		require.NoError(t, err)
+		output, err := command.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _, _ = input.Close(), command.Wait() })
+		_, err = fmt.Fscan(output, &member)
+		require.NoError(t, err)
+		return uint32(command.Process.Pid), member
+	}
+	leader, member := startSessionLeader()
+	otherLeader, otherMember := startSessionLeader()
+	newLeader := [2]idRange{{}, {otherLeader, otherLeader + 1}}
+	require.True(t, Host.isInUnrelatedSession(otherMember, member, [2]idRange{}))
+	require.False(t, Host.isInUnrelatedSession(leader, member, [2]idRange{}), "the same session")
+	require.False(t, Host.isInUnrelatedSession(otherLeader, member, newLeader), "a new process has started a session")
+	require.False(t, Host.isInUnrelatedSession(otherMember, member, newLeader), "its parent has started a session")
+	require.False(t, Host.isInUnrelatedSession(otherMember, leader, [2]idRange{}), "the ancestor can have left that session")
 }

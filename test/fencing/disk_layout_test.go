@@ -30,6 +30,7 @@ func (v *nbdVolume) requireLayoutFiles() {
 // writeToAllStripes writes at least minFileCount files, named pathPrefix and an index, and continues until each stripe
 // has a block of them. A fixed count does not ensure this, because a node uses its claimed areas in random order.
 func (v *nbdVolume) writeToAllStripes(pathPrefix string, firstSeed, minFileCount, fileBytes int) (contents [][]byte) {
+	maxFileCount := minFileCount + 1000
 	writtenBlocks := map[string]bool{}
 	hasWrittenBlock := func(diskPath string) bool {
 		data, err := os.ReadFile(diskPath)
@@ -42,6 +43,7 @@ func (v *nbdVolume) writeToAllStripes(pathPrefix string, firstSeed, minFileCount
 		return false
 	}
 	for remainingPaths := v.listDiskPaths(); len(remainingPaths) > 0; {
+		require.Less(v.t, len(contents), maxFileCount, "no file data has reached the stripes %v", remainingPaths)
 		content := testfs.GenerateBytes(firstSeed+len(contents), fileBytes)
 		testfs.WriteFile(v.t, fmt.Sprint(pathPrefix, len(contents)), content)
 		for block := range slices.Chunk(content, disk.BlockSize) {

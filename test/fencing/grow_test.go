@@ -14,8 +14,8 @@ func TestGrowNoticesABlockDeviceThatWasNotRescanned(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
 	directory, mount := t.TempDir(), harness.CreateDirectory(t)
-	loopPath := strings.TrimSpace(testfs.RunScript(t, directory, "truncate -s 32M disk && losetup --find --show disk"))
-	t.Cleanup(func() { harness.RunProgram(t, nil, "losetup", "--detach", loopPath).RequireSuccess(t) })
+	testfs.RunScript(t, directory, "truncate -s 32M disk")
+	loopPath := harness.AttachLoopDevice(t, directory+"/disk")
 	store := harness.StartCluster(t, harness.Options{Replicas: 1, StoreOnly: true})
 	addEndpoints := func(arguments ...string) []string {
 		return slices.Concat(arguments, []string{"--endpoints", strings.Join(store.GetState().Endpoints, ",")})

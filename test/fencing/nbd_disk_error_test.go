@@ -3,7 +3,6 @@ package fencing
 import (
 	"bytes"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,13 +16,12 @@ import (
 func TestNBDServerConfirmsNoFailedWrite(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	testfs.SkipWithoutPrograms(t, "losetup")
 	// The loop device fails each write into a hole of its file once the tmpfs is full.
 	pool := t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", pool, "tmpfs", 0, "size=64k"))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(pool, unix.MNT_DETACH)) })
-	loopPath := strings.TrimSpace(testfs.RunScript(t, pool, "truncate -s 16M disk && head -c 64k /dev/zero >filler && losetup --find --show disk"))
-	t.Cleanup(func() { harness.RunProgram(t, nil, "losetup", "--detach", loopPath).RequireSuccess(t) })
+	testfs.RunScript(t, pool, "truncate -s 16M disk && head -c 64k /dev/zero >filler")
+	loopPath := harness.AttachLoopDevice(t, pool+"/disk")
 	volume := createNBDSite(t).createVolume("volume", 1)
 	volume.restartWithDisks(loopPath)
 	require.Zero(t, volume.runAgent("on", "a"))

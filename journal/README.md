@@ -14,6 +14,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The cost of recognizing a last close](decisions/cost-of-the-last-close.md) (open)
 - [A directory after another node has moved or removed it](decisions/directory-after-a-remote-move.md)
 - [Exclusion that the kernel decides alone](decisions/exclusion-that-the-kernel-decides.md)
+- [Format 4, without a rolling upgrade](decisions/format-4.md)
 - [Serve only calls that the node can identify](decisions/identified-callers.md)
 - [A process that loses an advisory lock is killed](decisions/kill-lock-holders.md)
 - [A truncation beside mapped pages stops its caller](decisions/mapped-resize.md)

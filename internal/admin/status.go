@@ -1,5 +1,7 @@
 // Package admin implements the administrator's commands on a volume: status, inspection of one file,
 // growth, and the backup, restore and migration of its metadata. None of them joins the volume.
+//
+// Lock order: each mutex of this package is a leaf.
 package admin
 
 import (

@@ -5,6 +5,8 @@
 // areas' bitmaps, frees only once every read Horizon has passed them, and makes an area claimable
 // again only after its owner's allocations are merged. Space that was allocated but never published
 // is in no log, so it is free again when its area is next claimed, also after a crash.
+//
+// Lock order: Allocator.claiming, which is held across commits, then Allocator.mutex or Horizon.mutex. Those are leaves.
 package alloc
 
 import (

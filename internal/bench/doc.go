@@ -8,6 +8,8 @@
 // The caller supplies directories that all show the same tree. A workload modifies only the
 // directory leasefs-bench-<seed> that it creates there.
 //
+// Lock order: sampleBatch.mutex, then recorder.mutex. The others are leaves.
+//
 // # Publish
 //
 // Each arrival is one file. The write is open(O_CREAT|O_EXCL), write, close, and rename for a file that is published that way; the

@@ -1,5 +1,7 @@
 // Package chunkio moves chunks between memory and the shared disk. Writes go only to newly
 // allocated blocks and are durable on return. Reads are checked against their checksums.
+//
+// Lock order: each mutex of this package is a leaf.
 package chunkio
 
 import (

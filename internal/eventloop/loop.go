@@ -5,7 +5,7 @@
 // that processor while it sleeps, and the goroutines that an event wakes run on its thread before it polls again.
 // journal/event-loop.md has the alternatives.
 //
-// Lock order: the package's mutexes are leaves, and no handler runs under them.
+// Lock order: the mutex of the started loops, then flushQueue.mutex. The others are leaves, and no handler runs under any.
 package eventloop
 
 import (

@@ -53,7 +53,7 @@ type DrainReporter interface {
 // All commands go to the paths' own devices. dm-multipath drops the abort from PREEMPT AND ABORT, and
 // unregisters every path if one fails to register.
 //
-// The lock order is mutex, reservationWriter.pathMutex, reservationWriter.accessMutex, writer.mutex.
+// The lock order is mutex, reservationWriter.pathMutex, reservationWriter.accessMutex, writer.mutex, bufferPool.mutex.
 type reservationMethod struct {
 	device *disk.Device
 	// directory is the sysfs directory of device.

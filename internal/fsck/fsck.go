@@ -6,6 +6,8 @@
 //
 // Memory is one bit for each block of a used area, a few words for each directory and each file with
 // more than one extent block, and a fixed table of sums. It does not grow with the number of small files.
+//
+// Lock order: spacePass.mutex, then collector.mutex. No other two mutexes of this package are held together.
 package fsck
 
 import (

@@ -11,8 +11,17 @@
 //     page fill, so such a read must precede all that follows.
 //  3. The admission of a change; see admitChange.
 //  4. The locks of vfs. It holds some of them during its calls of vfs.Kernel.
-//  5. connectionHold.mutex, under which the list of an inode's handles in vfs is read.
-//  6. Every other mutex of this package. Each is a leaf: no other lock is taken under it, and no request is awaited.
+//  5. connectionHold.mutex, under which the list of an inode's handles in vfs is read, and sizeRaises.mutex, under which that of all
+//     open files is.
+//  6. Every other mutex of this package, except the three below. Each is a leaf: no other lock is taken under it, and no request is awaited.
+//
+// Three mutexes are held across calls on this process's own mount, whose requests start again at 1. operations.followingRename precedes
+// Server.suspensionStep, and no request waits for either. A request takes mappedFile.checking after 1, so its holder waits for the
+// replies to other requests only with a timeout.
+//
+// Three mutexes are held across requests of this process's own calls, so they precede all of those for such a request:
+// operations.followingRename, then Server.suspensionStep; and mappedFile.checking, whose holder waits for another caller's reply only
+// with a timeout.
 //
 // Each subpackage states its own order. A system call on this process's own mount starts again at 1, so it runs on an isolated thread.
 // If it takes the kernel's lock of a file or directory, it goes through package childcall, so that a killed node can exit.

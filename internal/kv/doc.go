@@ -8,4 +8,6 @@
 // operation is a nested transaction with its own conditions, so a conflict fails only that operation. The batch is conditional on the
 // node's lease and on its lane's sequence key, which it advances. After a timeout the node sends the same batch again: at most one
 // copy commits, and any other reads back which operations failed.
+//
+// Lock order: Committer.mutex or readQueue.mutex, then pacer.mutex. The others are leaves.
 package kv

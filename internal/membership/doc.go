@@ -16,4 +16,6 @@
 // the silence is confirmed. A node that has had an outage itself first leaves the others time to reconnect.
 //
 // If a fence is not recorded within 3 s, one more node starts its own, with a growing delay for each further one.
+//
+// Lock order: Incarnation.advancing, which is held across a commit and a disk write, then any other mutex. Those are leaves.
 package membership

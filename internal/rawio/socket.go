@@ -4,6 +4,8 @@
 // An ordinary system call wakes the runtime's monitor thread, which then polls on a 20 µs timer, and
 // a blocking one hands the processor to another thread. A process that serves one short request at a
 // time spends more on those wake-ups than on the request; see journal/wake-ups.md.
+//
+// Lock order: no two mutexes of this package are held together. direction.mutex is held while a call waits for its socket.
 package rawio
 
 import (

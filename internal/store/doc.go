@@ -4,6 +4,8 @@
 // A write is acknowledged once a majority has synced it, and reads are linearizable. Only the latest
 // value of each key is kept. docs/store.md describes its operation.
 //
+// Lock order: no two mutexes of this package are held together. Packages replica and state order their own.
+//
 // # Followers and elections
 //
 // Any replica accepts any request; a follower forwards it to the leader. A follower applies entries every 20 ms, so its watches and

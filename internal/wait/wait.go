@@ -1,5 +1,7 @@
 // Package wait has the clock and the cancellable blocking primitives that the file system and the
 // key store share. All of them block on channels or timers, so their users also run under testing/synctest.
+//
+// Lock order: the inner mutexes of Mutex and Pool are leaves.
 package wait
 
 import (

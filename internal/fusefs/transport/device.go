@@ -1,7 +1,7 @@
 // Package transport mounts a FUSE file system, reads its requests, and writes its replies and notifications.
 // It uses go-fuse's message types but not its server, which costs a thread and an allocation for each request.
 //
-// Lock order: Device.reading, then Device.closing or workerPool.mutex.
+// Lock order: Device.reading, then Device.closing, syncPage.mutex or workerPool.mutex.
 package transport
 
 import (

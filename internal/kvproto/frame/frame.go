@@ -4,7 +4,8 @@
 // any order. A message above MaxPayloadBytes is split into fragments, between which other messages pass, and each
 // side sends one such message at a time. journal/details/store-protocol.md has the layout.
 //
-// Lock order: Client.mutex, then clientConnection.mutex. sender.fragmentMutex precedes the stream's mutex.
+// Lock order: Client.mutex, then clientConnection.mutex. sender.fragmentMutex precedes the stream's mutex, and
+// serverConnection.receiveMutex precedes serverConnection.handlerMutex.
 package frame
 
 import (

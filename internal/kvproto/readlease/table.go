@@ -4,6 +4,9 @@
 //
 // A client counts that time from before it sent the request, and stops using a lease before it sends a
 // write of the key, because its own writes are not delayed. Stock etcd ignores the request.
+//
+// Lock order: the mutexes of a Table's shards in ascending order, then Table.mutex or one mutex of a WriteTracker. Apart from those:
+// historyShard.mutex, then the mutex of its history.
 package readlease
 
 import (

@@ -6,6 +6,8 @@
 // Messages go from the replica that dialed to the one that accepted. Only a connection for PurposeLog carries others back: the
 // Hello of the accepting replica, and then the responses to the appends. Each message then also carries TCP's acknowledgement
 // of the previous one, which would otherwise double the packets between replicas.
+//
+// Lock order: no two mutexes of this package are held together.
 package peer
 
 import (

@@ -89,7 +89,8 @@ type Status struct {
 // proposal, a message, a tick, a finished write) steps the RawNode and sends the resulting
 // messages, so there is no hand-off to a Raft goroutine. One goroutine at a time appends to the log and
 // one applies; see storageQueue. Another executes the leader's entries while they
-// are replicated, and another writes checkpoints. Lock order: mutex, then a Sender's.
+// are replicated, and another writes checkpoints. Lock order: receiveMutex, mutex, then a Sender's,
+// coldQueue.mutex or identityFile.mutex.
 type Replica struct {
 	Engine *state.Engine
 

@@ -88,7 +88,7 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	}
 	_ = group.Wait() // No checker returns an error.
 
-	violations := slices.Concat(checkCoverage(operations), checkErrors(operations, options), checkQuorum(operations))
+	violations := slices.Concat(checkCoverage(operations), checkRingRefusals(operations), checkErrors(operations, options), checkQuorum(operations))
 	if !options.HasUnrecordedFaults {
 		violations = append(violations, checkDurations(operations)...)
 	}

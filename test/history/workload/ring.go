@@ -28,7 +28,7 @@ func (c *client) chooseMethod(byRing func(fd int, request *operation) error, met
 	if index := c.random.IntN(len(methods) + 1); index < len(methods) || !isRingAvailable() {
 		return methods[index%len(methods)]
 	}
-	return transferMethod{"io_uring", byRing}
+	return transferMethod{history.RingMethod, byRing}
 }
 
 // transferByRing runs one entry on a new ring, and returns its byte count.
@@ -66,6 +66,7 @@ func appendByRing(fd int, request *operation) error {
 	record := history.Encoding(history.Relocatable).Encode(request.Stamp, 0, request.Length)
 	count, err := transferByRing(ringOpWrite, fd, record, 0)
 	if errors.Is(err, unix.EOPNOTSUPP) {
+		request.Name = history.RefusedRingMethod
 		count, err = unix.Write(fd, record)
 	}
 	return checkWriteCount(count, request.Length, err)

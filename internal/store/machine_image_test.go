@@ -72,7 +72,7 @@ func TestWriteSurvivesTheResumeOfAMachineImage(t *testing.T) {
 	})
 	leader.process.Kill()
 	cluster.startReplica(lagging)
-	if value, err := lagging.readValueWithin(t, 3*time.Second); err == nil {
+	if value, err := lagging.readValueWithin(t, 30*time.Second); err == nil {
 		require.Equal(t, "new", value)
 	}
 	cluster.startReplica(leader)

@@ -118,6 +118,8 @@ func dropPagesBesideBlockedWriteback(t *testing.T, isRecall bool, blockedTime ti
 		require.NoError(t, <-result)
 		if writebackError == nil {
 			require.Equal(t, "xaved", string(readLog(t, reader)))
+		} else {
+			require.ErrorIs(t, reader.Sync(t.Context()), vfs.ErrIncompleteFile, "the lost store has left no mark")
 		}
 	})
 	return hasEnded, writebackError
@@ -136,8 +138,14 @@ func TestStoresSurviveATimeoutOfTheWritebackProbe(t *testing.T) {
 
 // The fills that hold the request slots can be waiting for a node that waits for this recall.
 func TestOnlyTheDeadlineOfARecallEndsTheWaitForWriteback(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
-	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 200*time.Second)
+	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 100*time.Second)
+	require.False(t, hasEnded, "the recall has ended before its deadline")
+	require.NoError(t, err, "a store that is written back before the deadline is lost")
+	hasEnded, err = dropPagesBesideBlockedWriteback(t, true, 200*time.Second)
 	require.True(t, hasEnded)
 	require.ErrorIs(t, err, kv.ErrFenced)
 	hasEnded, err = dropPagesBesideBlockedWriteback(t, false, time.Hour)

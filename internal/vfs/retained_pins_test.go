@@ -153,6 +153,9 @@ func TestOpenOrphanSurvivesATombstoneOfItsOwnNode(t *testing.T) {
 }
 
 func TestUnpinnedOrphanOfAFencedNodeSurvivesTimeAndAFullVolume(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	for _, isInput := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isInput=%t", isInput), func(t *testing.T) {

@@ -114,6 +114,9 @@ func (f *outputFixture) requireContent(expected string, expectedErr error) {
 }
 
 func TestEachEndOfANodeLeavesTheSameOutputsIncomplete(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	const publicationTime = 20 * time.Second // It also outlasts an idle lock and an appender key.
 	incomplete := vfs.ErrIncompleteFile

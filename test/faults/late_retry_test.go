@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -25,8 +26,16 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
 	}
-	// The slow rename occupies one of the two commit lanes of a client of etcd.
-	c := startCluster(t, clusterOptions{nodeCount: 2, store: "etcd"})
+	// The slow rename occupies one commit lane. A client of etcd has the fewest, two.
+	for _, store := range []string{localcluster.DefaultStore, "etcd"} {
+		t.Run(store, func(t *testing.T) {
+			knownbug.ExpectViolation(t, "E33", "a create waits", createBesideLateRetry(t, startCluster(t, clusterOptions{nodeCount: 2, store: store})))
+		})
+	}
+}
+
+// createBesideLateRetry returns an error if the create waits for the retry.
+func createBesideLateRetry(t *testing.T, c *cluster) (violation error) {
 	a, holder, slowName := c.nodes[0], c.nodes[1], newFileName()
 	for _, name := range []string{"source", "target", "other/directory"} {
 		require.NoError(t, os.MkdirAll(a.getPath(name), 0o755))
@@ -65,12 +74,11 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	require.NotNil(t, c.waitForPause(hook.BeforeRecall, time.Minute, holder), "the retry of the rename did not recall the lock")
 	time.Sleep(time.Second)
 	create := startCall(func() error { return os.WriteFile(a.getPath("source/new"), nil, 0o644) })
-	var violation error
 	if !create.hasReturned(3 * time.Second) {
 		violation = errors.New("a create waits behind the retry of a rename in its directory")
 	}
 	require.False(t, rename.hasReturned(time.Millisecond), "the retry of the rename did not wait for the holder")
 	answerRecall()
 	require.NoError(t, errors.Join(rename.wait(), create.wait()))
-	knownbug.ExpectViolation(t, "E33", "a create waits", violation)
+	return violation
 }

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -31,6 +32,50 @@ func TestOrphanedSessionLeaderOutlivesAKilledHolder(t *testing.T) {
 		harness.WaitUntil(t, "the exit of the orphan", orphan.hasExited)
 		require.DirExists(t, directory+"/new")
 	}
+}
+
+// orphanLaunchers has shell code that starts the command %s as an orphan, and whether that keeps descriptor 9.
+var orphanLaunchers = map[string]struct {
+	format        string
+	hasDescriptor bool
+}{
+	"same session":                       {`(exec 9>&-; %s & echo $!)`, false},
+	"session leader":                     {`(exec 9>&-; setsid %s & echo $!)`, false},
+	"double fork":                        {`setsid -w bash -c '"$@" & echo $!' bash %s 9>&-`, false},
+	"same session with the descriptor":   {`(%s & echo $!)`, true},
+	"session leader with the descriptor": {`(setsid %s & echo $!)`, true},
+}
+
+// The subreaper is the holder's parent, so it adopts the orphans. Those with the locked description must change nothing. The others
+// hold no lock, and continue as TestOrphanedSessionLeaderOutlivesAKilledHolder shows for a local file system.
+func TestOnlyOrphansWithALostLockChangeNothing(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		holder, fifoDirectory := testfs.StartShell(t, cluster.GetMount(0)), t.TempDir()
+		require.Empty(t, holder.Execute(fmt.Sprintf(`exec perl -e 'syscall(%d, %d, 1) == 0 or die $!; system "setsid", "bash", "-s", "--", @ARGV; sleep 600' "$@"`,
+			unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER)))
+		require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
+		orphans, fifos := map[string]observedProcess{}, map[string]*os.File{}
+		for name, launcher := range orphanLaunchers {
+			fifo := fifoDirectory + "/" + name
+			require.NoError(t, unix.Mkfifo(fifo, 0o600))
+			fifos[name] = testfs.OpenFile(t, fifo, unix.O_RDWR)
+			orphanID := holder.Execute(fmt.Sprintf(launcher.format, fmt.Sprintf(`sh -c 'read line <"$0" && mkdir "$1"' '%s' "$1/%s"`, fifo, name)))
+			orphans[name] = observeProcess(t, orphanID)
+			require.EqualValues(t, holder.GetPID(), testfs.ReadParent(t, orphanID), "the parent of the orphan %q", name)
+		}
+
+		loseLocks()
+		for name, launcher := range orphanLaunchers {
+			_, err := fifos[name].WriteString("\n")
+			require.NoError(t, err)
+			harness.WaitUntil(t, "the exit of the orphan: "+name, orphans[name].hasExited)
+			if launcher.hasDescriptor {
+				require.NoDirExists(t, cluster.GetMount(1, name))
+			} else {
+				require.DirExists(t, cluster.GetMount(1, name))
+			}
+		}
+	})
 }
 
 // Each holder forks its successor and exits, so the process that has the lock changes during the search.

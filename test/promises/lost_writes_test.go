@@ -226,3 +226,24 @@ func TestLostWritesAfterACrash(t *testing.T) {
 	require.NoError(t, os.Rename(a+name, a+"/target"))
 	require.Empty(t, listLossCauses(t, cluster))
 }
+
+// Only one writable descriptor reports the loss of a new file with O_RDWR. Later writes must not hide it from any other check.
+func TestLaterWritesHideNoLossOfANewFile(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	startBufferedWriter(t, a+"/source")
+	cluster.GetNode(0).Pause()
+	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
+	// Beside the rejoined node's commit of its mark, the append could be a shared one, which leaves the report to a later fsync.
+	resumeUntilReleased(t, cluster, a)
+	writer := testfs.OpenFile(t, b+"/source", unix.O_WRONLY|unix.O_APPEND)
+	_, err := writer.WriteString("suffix")
+	require.NoError(t, err)
+	require.ErrorIs(t, writer.Sync(), unix.EIO, "the first fsync after the loss")
+	require.NoError(t, errors.Join(writer.Sync(), writer.Close()))
+	for _, mount := range []string{b, a} {
+		require.ErrorIs(t, testfs.OpenFile(t, mount+"/source", unix.O_RDONLY).Sync(), unix.EIO)
+		require.Equal(t, unix.EIO, unix.Rename(mount+"/source", mount+"/target"))
+	}
+	requireIncompleteContent(t, a+"/source", "suffix", "suffix")
+}

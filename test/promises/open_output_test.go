@@ -62,9 +62,10 @@ func TestCleanStopMarksNoIdleSQLiteFile(t *testing.T) {
 		}
 	}
 	cluster.GetNode(0).Terminate()
-	for path := range listLossCauses(t, cluster) {
-		require.Contains(t, path, "-transaction")
+	changedInTransactions := []string{
+		"/delete-transaction", "/delete-transaction-journal", "/persist-transaction", "/persist-transaction-journal", "/memory-transaction", "/wal-transaction-wal",
 	}
+	require.ElementsMatch(t, changedInTransactions, slices.Collect(maps.Keys(listLossCauses(t, cluster))))
 	for _, mode := range []string{"delete", "persist", "wal"} {
 		require.Equal(t, "ok\n0", testfs.StartSQLite(t, cluster.GetMount(1, mode+"-transaction")).Execute("pragma integrity_check; select count(*) from t;"), mode)
 	}
@@ -94,9 +95,10 @@ func TestWriteDuringACleanStopMarksASyncedOutput(t *testing.T) {
 func TestCleanStopMarksCompleteFilesThatAreUnfinished(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	for _, name := range []string{"rewritten-locally", "synced-remotely", "temporary"} {
+	for _, name := range []string{"rewritten-remotely", "rewritten-locally", "synced-remotely", "temporary"} {
 		startBufferedWriter(t, cluster.GetMount(0, name))
 	}
+	testfs.WriteFile(t, cluster.GetMount(1, "rewritten-remotely"), "complete")
 	testfs.WriteFile(t, cluster.GetMount(0, "rewritten-locally"), "complete")
 	testfs.OpenInProcess(t, cluster.GetMount(1, "synced-remotely"), unix.O_RDONLY).Require(fsyncCall)
 	require.NoError(t, unix.Rename(cluster.GetMount(0, "temporary"), cluster.GetMount(0, "renamed")))

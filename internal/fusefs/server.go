@@ -24,6 +24,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/pathcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vmpause"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -50,6 +51,7 @@ type Server struct {
 	device         *transport.Device
 	mountPoint     string
 	operations     *operations
+	pathCalls      *pathcall.Server
 	sizeBarriers   dcache.BarrierSet
 	xattrBarriers  dcache.BarrierSet
 	knownFiles     kernelcache.Files
@@ -121,6 +123,7 @@ func (s *Server) attachDevice(fs *vfs.FileSystem, resolvedMountPoint string, opt
 		return err
 	}
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, parentLinks: parentLinks{proc: s.proc}, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{Proc: s.proc, FileSystem: fs, Cache: &s.Cache}}
+	s.pathCalls = pathcall.NewServer(pathCallFileSystem{fs, s.operations}, s.device, s.device.Number)
 	return nil
 }
 
@@ -156,6 +159,7 @@ func (s *Server) Close() error {
 func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	defer s.pathCalls.Close()
 	go s.operations.warnOfLocalLocks(ctx)
 	go s.publishValidity(ctx)
 	go s.lostLocks.predecessors.Prune(ctx)
@@ -285,6 +289,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if status, isAnswered := s.tryAnswerReload(e); isAnswered {
+		return status
+	} else if status, isAnswered := s.tryAnswerPathCall(e); isAnswered {
 		return status
 	}
 	waitAfterMachinePause()

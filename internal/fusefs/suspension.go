@@ -39,6 +39,7 @@ func (s *Server) Suspend(ctx context.Context) error {
 
 func (s *Server) cancelSuspension() {
 	s.operations.fs.CancelSuspension()
+	s.pathCalls.SetSuspended(false)
 	s.device.ResumeRequests()
 }
 
@@ -67,10 +68,11 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 			s.operations.followingRename.Unlock()
 		}
 	}()
+	s.pathCalls.SetSuspended(true)
 	s.device.DeferRequests(s.mayDefer)
 	isIdle := func() bool {
 		s.device.CancelLockWaits()
-		return s.device.IsIdle() && !fs.HasIncompleteWrite() && !calltrace.HasStoppedCalls() &&
+		return s.device.IsIdle() && s.pathCalls.IsIdle() && !fs.HasIncompleteWrite() && !calltrace.HasStoppedCalls() &&
 			s.operations.runningExchange.Load() == nil // The successor would commit its RENAME.
 	}
 	if err := waitForIdleness(ctx, isIdle); err != nil {

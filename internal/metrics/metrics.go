@@ -10,6 +10,9 @@ import (
 var (
 	RequestFailures = newCounter("leasefs_request_failures_total", "FUSE requests that failed with EIO.")
 
+	PathCalls         = newCounter("leasefs_exec_calls_total", "Calls that programs under 'leasefs exec' passed with a whole path.")
+	DeclinedPathCalls = newCounter("leasefs_exec_declined_calls_total", "Calls with a whole path that were left to the mount.")
+
 	StoreReadDuration   = newHistogram("leasefs_store_read_duration_seconds", "Duration of batched store reads.", nil)
 	StoreCommitDuration = newHistogram("leasefs_store_commit_duration_seconds", "Duration of batched store transactions.", nil)
 	StoreReadWait       = newHistogram("leasefs_store_read_wait_seconds", "Time until a queued read is sent.", nil)

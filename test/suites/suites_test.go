@@ -5,17 +5,20 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
 var (
 	pjdfstestDirectory     = flag.String("pjdfstest", "", "absolute path of a built checkout of pjdfstest")
+	usesExec               = flag.Bool("exec", false, "run pjdfstest under 'leasefs exec'")
 	fsxProgram             = flag.String("fsx", "", "absolute path of the fsx program of xfstests")
 	fsxProcessCount        = flag.Int("fsx-processes", 4, "number of fsx processes, each with its own file and seed")
 	fsxOperationCount      = flag.Int("fsx-operations", 10000, "number of operations per fsx process")
@@ -43,11 +46,15 @@ func TestPjdfstest(t *testing.T) {
 	var assertionCount atomic.Int64
 	t.Cleanup(func() { t.Logf("%d assertions in %d scripts", assertionCount.Load(), len(scripts)) })
 	suite := testfs.NewSuite(t, 2)
+	shell := []string{"sh"}
+	if *usesExec {
+		shell = []string{harness.GetBinary(t), "exec", "--library-dir", harness.CreateDirectory(t), "sh"}
+	}
 	resultPattern := regexp.MustCompile(`(?m)^(not )?ok \d+.*$`)
 	for _, script := range scripts {
 		name := strings.TrimPrefix(script, *pjdfstestDirectory+"/tests/")
 		suite.Run(name, func(t *testing.T, a, _ string) {
-			output := testfs.RunScript(t, a, `sh "$1"`, script)
+			output := testfs.RunScript(t, a, `"$@"`, slices.Concat(shell, []string{script})...)
 			results := resultPattern.FindAllStringSubmatch(output, -1)
 			require.Contains(t, "\n"+output, fmt.Sprintf("\n1..%d\n", len(results)), "the script must run its whole plan")
 			var failures []int

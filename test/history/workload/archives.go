@@ -125,7 +125,7 @@ func (c *client) inspectArchiveFile(request operation) {
 		var stat unix.Stat_t
 		defer func() { result.Size, result.Mode, result.Stamp = stat.Size, stat.Mode&0o777, uint64(stat.Mtim.Nano()) }()
 		if request.Action == history.Stat {
-			return acceptAnswer(result, unix.Fstatat(c.root, path, &stat, 0), unix.ENOENT)
+			return acceptAnswer(result, statAt(c.root, path, &stat), unix.ENOENT)
 		}
 		fd, err := c.openPath(path, unix.O_RDONLY)
 		if err != nil {

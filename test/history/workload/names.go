@@ -107,7 +107,7 @@ func (c *client) recordAnswer(request operation, call func() error, answers ...u
 func (c *client) recordStat(request operation) {
 	c.record(request, func(result *operation) error {
 		var stat unix.Stat_t
-		err := unix.Fstatat(c.root, request.Object+"/"+request.Name, &stat, 0)
+		err := statAt(c.root, request.Object+"/"+request.Name, &stat)
 		storeStat(result, &stat)
 		return acceptAnswer(result, err, unix.ENOENT)
 	})

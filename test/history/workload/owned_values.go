@@ -103,7 +103,7 @@ func formatStampPath(directory string, stamp uint64) string {
 
 // findLowestStamp lists directory only if the name lastStamp, which the kernel may have cached, is gone.
 func findLowestStamp(directory string, lastStamp uint64) (uint64, error) {
-	if err := unix.Stat(formatStampPath(directory, lastStamp), &unix.Stat_t{}); !errors.Is(err, unix.ENOENT) {
+	if err := statAt(unix.AT_FDCWD, formatStampPath(directory, lastStamp), &unix.Stat_t{}); !errors.Is(err, unix.ENOENT) {
 		return lastStamp, err
 	}
 	stamps, err := listStamps(directory)
@@ -154,7 +154,7 @@ func (t inodeType) removeOlderStamps(directory string, stamp uint64) error {
 func newStatGetter(getField func(*unix.Stat_t) uint64) func(path string) (uint64, error) {
 	return func(path string) (uint64, error) {
 		var stat unix.Stat_t
-		err := unix.Stat(path, &stat)
+		err := statAt(unix.AT_FDCWD, path, &stat)
 		return getField(&stat), err
 	}
 }
@@ -175,7 +175,7 @@ func setXattr(path string, stamp uint64) error {
 
 func getXattr(path string) (uint64, error) {
 	var value [8]byte
-	_, err := unix.Getxattr(path, quietXattr, value[:])
+	_, err := readXattr(path, quietXattr, value[:])
 	return binary.LittleEndian.Uint64(value[:]), err
 }
 
@@ -195,6 +195,6 @@ func setACLUser(path string, stamp uint64) error {
 
 func getACLUser(path string) (uint64, error) {
 	var acl [len(aclTemplate)]byte
-	_, err := unix.Getxattr(path, accessACLXattr, acl[:])
+	_, err := readXattr(path, accessACLXattr, acl[:])
 	return uint64(binary.LittleEndian.Uint32(acl[aclUserOffset:])), err
 }

@@ -109,7 +109,7 @@ func writeQuietData(c *client, request operation) {
 func readQuietTime(c *client, request operation, isRetained bool) {
 	readTime := func(fd int, path string, result *operation) error {
 		var stat unix.Stat_t
-		err := unix.Fstatat(fd, path, &stat, unix.AT_EMPTY_PATH)
+		err := statAt(fd, path, &stat)
 		result.Runs = []history.Run{{Stamp: uint64(stat.Mtim.Nano()), Length: result.Length}}
 		return err
 	}
@@ -152,7 +152,7 @@ func writeQuietXattr(c *client, request operation) {
 
 func readQuietSymlink(c *client, request operation, _ bool) {
 	c.recordTransfer(request, func(result *operation) error {
-		return readStampText(result, func(buffer []byte) (int, error) { return unix.Readlinkat(c.root, request.Object, buffer) })
+		return readStampText(result, func(buffer []byte) (int, error) { return readLinkAt(c.root, request.Object, buffer) })
 	})
 }
 

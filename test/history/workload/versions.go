@@ -59,7 +59,7 @@ func (c *client) recordReportedSize(path string) operation {
 		request.Name = "stat"
 		return c.recordTransfer(request, func(result *operation) error {
 			var stat unix.Stat_t
-			err := unix.Fstatat(c.root, path, &stat, 0)
+			err := statAt(c.root, path, &stat)
 			result.Size = stat.Size
 			return err
 		})

@@ -113,12 +113,16 @@ func Run(ctx context.Context, config Config, recorder *history.Recorder) (err er
 			clients = append(clients, c)
 		}
 	}
+	stopCallers, err := startCallers(len(clients))
+	if err != nil {
+		return fmt.Errorf("start the processes of %s: %w", CallerVariable, err)
+	}
 	var running sync.WaitGroup
 	for _, c := range clients {
 		running.Go(func() { runClient(ctx, c) })
 	}
 	running.Wait()
-	return nil
+	return stopCallers()
 }
 
 // runClient reopens the directory of the run after each failure, since the mount may be a new

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/pathcall/preload"
+)
+
+// inheritsIgnoredInterrupt is read before main installs its handler.
+var inheritsIgnoredInterrupt = signal.Ignored(syscall.SIGINT)
+
+func init() { registerCommand(newExecCommand) }
+
+func newExecCommand() *cobra.Command {
+	var libraryDirectory string
+	command := &cobra.Command{
+		Use:   "exec -- PROGRAM [ARGUMENT...]",
+		Short: "Run a program with faster stat calls on this machine's mounts",
+		Long: "Run a program and its descendants with a preloaded library, which passes stat, access, readlink, getxattr and listxattr\n" +
+			"to the node with their whole path. Results are those of the mount, which serves all other calls.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			program, err := exec.LookPath(arguments[0])
+			if err != nil {
+				return err
+			}
+			library, err := preload.FindLibrary(command.Context(), libraryDirectory)
+			if err != nil {
+				return err
+			}
+			environment, err := preload.ExtendEnvironment(os.Environ(), library, transport.NodeSubtype)
+			if err != nil {
+				return err
+			} else if inheritsIgnoredInterrupt {
+				signal.Ignore(syscall.SIGINT)
+			}
+			return fmt.Errorf("run %q: %w", program, syscall.Exec(program, arguments, environment))
+		},
+	}
+	command.Flags().SetInterspersed(false)
+	command.Flags().StringVar(&libraryDirectory, "library-dir", "",
+		"`directory` of the library, which is built with $CC or cc if missing (default: the installed library, or else a cache)")
+	return command
+}

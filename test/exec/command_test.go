@@ -1,0 +1,23 @@
+package exec
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestCommandPassesArgumentsAndStatus(t *testing.T) {
+	testfs.SkipWithoutPrograms(t, "cc")
+	directory, noCompiler := harness.CreateDirectory(t), []string{"CC=/absent/cc"}
+	harness.RunWithEnv(t, noCompiler, "exec", "--library-dir", directory, "true").RequireFailure(t, "needs a C compiler")
+	harness.Run(t, "exec", "--library-dir", directory, "/absent/program").RequireFailure(t, "/absent/program")
+	harness.Run(t, "exec", "--library-dir", directory+"/a b", "true").RequireFailure(t, "LD_PRELOAD")
+	harness.RunWithEnv(t, []string{"CC=cc -Wall -Wextra -Werror"}, "exec", "--library-dir", directory, "true").RequireSuccess(t)
+
+	result := harness.RunWithEnv(t, append(noCompiler, "LD_PRELOAD=libm.so.6"), "exec", "--library-dir", directory, "sh", "-c", `echo "$1 $LD_PRELOAD"; exit 7`, "sh", "--help")
+	require.Equal(t, 7, result.ExitCode, result.Stderr)
+	require.Regexp(t, `^--help libm\.so\.6:`+directory+`/libleasefs-\S+\.so\n$`, result.Stdout)
+}

@@ -46,7 +46,7 @@ func readProcessStatus(pid int) (status procfs.ProcStat, startID string, err err
 // IsAlive reports whether the daemon still has a thread. A stopped daemon is alive; a zombie is not.
 func (p *Process) IsAlive() bool {
 	status, startID, err := readProcessStatus(p.PID)
-	return err == nil && startID == p.StartID && (status.State != "Z" || status.NumThreads > 1)
+	return err == nil && startID == p.StartID && ((status.State != "Z" && status.State != "X") || status.NumThreads > 1)
 }
 
 // IsStopped reports whether the daemon is stopped by a signal.

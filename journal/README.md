@@ -127,6 +127,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [hot-files](hot-files.md): 48 mounts on one file
 - [serial-programs](serial-programs.md): Programs that make one call at a time
 - [network-limits](network-limits.md): The limits on 48 and 128 machines
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size: phases, tails, waits and the limit
 - [measurements-0.6](measurements-0.6.md): Runs during the speed work of 0.6.0, and what limited them
 - [measurements-0.4](measurements-0.4.md): Figures of 0.4.0, the cost of 0.5.0's fixes, and estimates (superseded)
 - [earlier-measurements](earlier-measurements.md): Figures of the main job and the store before 0.4.0 (superseded)

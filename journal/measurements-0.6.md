@@ -35,7 +35,7 @@ Each series had other VMs, and they differ more than the versions do. The peak o
 Series 2 suggested a gain of 1.6 times. That was a wrong guess from one pair: series 3 shows none, and at the peak d28181b0 lost two of three pairs.
 The handover from a leader with steal time may remove the worst runs, which is unproven. Only the newer version encrypts NBD.
 
-The limit is latency, not the leader's CPU, which used 1.25 cores in series 1. The kernel holds a directory's lock during an unlink's commit, and one directory gets 16% of the files.
+[A later control](where-the-time-goes.md) refuted the following inference about the lock. The limit is latency, not the leader's CPU, which used 1.25 cores in series 1. The kernel holds a directory's lock during an unlink's commit, and one directory gets 16% of the files.
 In series 1 that predicts 210 creates/s on a node that made 213; see [the options](decisions/kernel-requests.md). A node on a slow host falls behind first, and sets the p99.
 At the peak of series 3, one node's reads waited 7.3 ms to be sent and then took 4.6 ms. Its commits waited 2.8 ms and took 10.
 Nobody has yet moved the large reads to nodes that do not publish, which would tell the network's share from the node's.

@@ -1,0 +1,72 @@
+Status: current. One table for each measured version of the main job at full size.
+
+# Where the time goes
+
+## Method
+
+The [rig](../docs/performance.md#the-rig) has 48 nodes with 2 cores, 3 replicas with 8 and `--max-txn-rate 20000`, and 12 disk servers with 4. The VMs are unselected, and 2 ms apart.
+Their network is a tunnel in user space, whose CPU time is in the figures. The job has three phases:
+
+1. `rig populate --files 834000 --data-interval 100 --workers 100` on each node, for 40 million files.
+2. All nodes mount.
+3. `rig load --files 15000 --workers 48 --retention 3s --cold-read-share 0.05`: 720,000 files, or 48 s of the user's peak. Each is written, read on another node and deleted.
+   Meanwhile each node reads and verifies 41.7 MB/s of eight shared files of 512 MiB, for 2 GB/s.
+
+Every 2 s a sampler on each machine read `/proc/stat`, `/proc/diskstats`, each process's CPU time and the metrics. Every 0.5 s it read the system call and `wchan` of each thread of the load.
+The shares are means over all nodes, until 90% of them had finished.
+
+**The limit.** A file's thread waits for three commits of two round trips and a log write each (4.7 ms), three store reads, one disk write, one disk read and the generator's message to the reader (2.0 to 2.2 ms each).
+That is 26 ms, so 48 threads need **8.3 s** for 15,000 files. The CPU bound is near it: 29 FUSE requests of 21 to 33 µs on two cores take 4.6 to 7.2 s. Neither counts the tunnel's CPU time or steal time.
+No limit was counted for the two phases that only prepare the job.
+
+## 37f71306
+
+One run, without an error or a wrong answer.
+
+| Phase | Limit | Half | 90% | Last | Long tail | Nodes until 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Populate | | 231 s | 239 s | 265 s | 26 s | 12% computing and sending, 8% steal, 80% waiting for the leader, which was 61% busy on 8 cores | Slower machines: 34, 26 and 20% steal, against 4% |
+| Mount | | 2.2 s | 4.1 s | 6.7 s | 2.6 s | Too short to sample | Slower machines: 43 to 54% steal |
+| Publish | 8.3 s | 74 s | 85 s | 194 s | 109 s | See below | Slower machines with equal work: 52, 43 and 44% steal against 4%, and a commit of 19 to 27 ms against 13 |
+
+| Single requests, ms | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create, write and close | 94 | 705 | 12,517 |
+| Read on another node | 26 | 373 | 9,241 |
+| Delete | 33 | 502 | 9,175 |
+
+| Share of a machine's CPU time | Computing | Sending: the tunnel and interrupts | Steal | Idle | Its disk was busy |
+|---|---|---|---|---|---|
+| Node | leasefs 21%, the load 12% | 21% | 12% | 38% | 0% |
+| Leader | 28% | 20% | 9% | 45% | 33% |
+| Disk server | 16% | 19% | 18% | 49% | 21% |
+
+The processes' times overlap with interrupts, so a row can exceed 100%.
+
+| A node's 48 threads waited for | Threads | Mean of one wait, ms |
+|---|---|---|
+| `close`: the disk write, and then the commit | 12.9 | 14.3 for a group of writes, of which one is in flight 92% of the time |
+| The kernel's lock of a directory | 9.4 | |
+| `open(O_CREAT)`: a store read and a commit | 5.7 | A read is queued for 4.1, and takes 6.8 |
+| `unlink` and `rename`: a store read and a commit | 5.8 | A commit is queued for 3.2, and takes 13.7 |
+| The reader's `open`: a store read | 3.5 | |
+| The reader's `read`: the disk | 2.8 | 18.0, with the large reads |
+| A CPU | 1.7 | |
+| The peer's reply, and other calls | 6.2 | |
+
+**The machines mostly waited,** and each wait took three to seven times its floor. Controls of 12 s on the same machines, without the large reads unless stated:
+
+| Load | Files/s | Writer p50; p99, ms | What it shows |
+|---|---|---|---|
+| Saturated | 12,096 | 71; 385 | |
+| `--task-share 1`, so no directory is shared | 12,210 | 86; 322 | **The directory's lock is not the limit,** contrary to [the earlier inference](measurements-0.6.md#48-machines). Its waits moved to the other calls |
+| No deletes or renames | 17,624 | 72; 291 | |
+| One directory | 3,700, and 6,859 deletes | 175; 635 | There the lock is the limit: 43 of 48 threads wait for it |
+| 15,000 offered beside 2 GB/s | 9,538 | Overloaded | |
+
+- **A file takes 4.2 ms of a node's CPU time** at saturation: 1.9 in leasefs, 1.1 in the load and the rest in the tunnel. The peak is 312 files/s for each node, or 1.3 cores before the large reads.
+  A node that loses half of its two cores to steal time cannot carry that, and it also delays the threads of all nodes whose files it verifies.
+- **The leader's network is full** at about 17,000 packets/s in each direction, so it paces each node to a request in 5 to 7 ms.
+- **A slow disk server delays every node.** Their steal time was 0 to 65%, and the slowest took half as many writes as the others.
+- **Access times are a hidden cost.** From 30 s after a file's first read, which is their delay, each costs two or three queries, and a commit if the file still exists. They doubled the leader's queries.
+  After the run without deletes they took 22,000 operations/s for 20 s. No benchmark since they were added had run for long enough.

@@ -34,14 +34,15 @@ type operations struct {
 	listings handleTable[vfs.Listing]
 	retries  retry.Table
 	// dentryMoves, oldNameWalks and removedVictims are keyed by thread.
-	oldNameWalks   sparse.Map[uint32, *uint64]
-	dentryMoves    sparse.Map[uint32, *dentryMove]
-	removedVictims sparse.Map[uint32, *removedVictim]
-	runningChanges runningChanges
-	parentLinks    parentLinks
-	cachedACLs     cachedACLs
-	failedMoves    failedMoves
-	reportedSizes  reportedSizes
+	oldNameWalks     sparse.Map[uint32, *uint64]
+	dentryMoves      sparse.Map[uint32, *dentryMove]
+	removedVictims   sparse.Map[uint32, *removedVictim]
+	runningChanges   runningChanges
+	parentLinks      parentLinks
+	cachedACLs       cachedACLs
+	failedMoves      failedMoves
+	reportedSizes    reportedSizes
+	descriptorProbes descriptorProbes
 	// ownerBroadcastCount counts the calls of MayHaveOldOwner.
 	ownerBroadcastCount atomic.Uint64
 	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.

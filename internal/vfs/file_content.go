@@ -16,6 +16,7 @@ func (c fileContent) CountWriters() int             { return c.inode.open.countW
 func (c fileContent) IsAwaitingPiece() bool         { return c.inode.split.IsAwaitingPiece() }
 func (c fileContent) IsOpen() bool                  { return c.inode.open.countHandles() > 0 }
 func (c fileContent) AllowsWritableMapping() bool   { return c.inode.allowsWritableMapping() }
+func (c fileContent) IsAwaitingRelease() bool       { return c.inode.isAwaitingRelease() }
 func (c fileContent) NeedsWriterHasPages() bool     { return c.inode.needsWriterHasPages() }
 func (c fileContent) MayHaveWritableMapping() bool  { return c.inode.mayHaveWritableMapping() }
 func (c fileContent) EndSplitWrite()                { c.inode.split.End() }

@@ -34,8 +34,10 @@ func (h *Handle) NoteRelease() {
 	h.inode.completeness.NoteRelease(&h.writer)
 }
 
-// DependsOnLastClose reports whether Flush and FlushDuplicate would differ.
-func (h *Handle) DependsOnLastClose() bool { return h.inode.completeness.DependsOnLastClose(&h.writer) }
+// DependsOnLastClose reports whether Flush and FlushDuplicate would differ, or EndWritablePages can have an effect.
+func (h *Handle) DependsOnLastClose() bool {
+	return h.inode.completeness.DependsOnLastClose(&h.writer) || (h.allowsWritableMapping() && h.inode.kernel.HasRequestedFill())
+}
 
 // openWriter precedes the first commit for h. name is that of the file, and may be empty.
 func (h *Handle) openWriter(s *session, name string, creates bool) {

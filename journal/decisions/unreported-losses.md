@@ -58,14 +58,36 @@ That first fix missed a fill through another handle whose commit of the flag was
 `TestFillBesideTheLastMappableCloseLeavesNoMappedWriter` showed it in 8 of 66 timings. The close now reads the flag under the inode's mutex, and a fill disregards closing handles.
 That test does not fail without the second part, whose window contains no store request.
 
-E55 stays listed for the time from the return of a `close` until the commit that follows the kernel's RELEASE. `TestFenceReportsNoLossForAClosedFile` blocks that RELEASE.
+An append that `fsync` or `O_SYNC` has finished gets no report, also in shared append mode (`TestFenceReportsNoLossForASyncedAppend`).
 
-| Case | Status |
+### Between the close and its RELEASE
+
+Two announcements lasted from the return of a `close` until the commit that follows the kernel's RELEASE. `TestFenceReportsNoLossForAClosedFile` blocks that RELEASE.
+
+**Pages.** The last close of the last `O_RDWR` handle now drops the pages and releases the lock, which its RELEASE did before. The drop is the proof, so a wrong guess cannot hide a store.
+
+- A drop at every such close was rejected on paper: `mmap`, a prefetch and `close` would lose their pages, and a direct read into the mapping its data (L2). So the node first looks for a writable mapping in the closer and in the process of the latest fill.
+- A fill through another handle would announce pages again while the closed handle exists. It now waits for that RELEASE, at most 100 ms after the close.
+
+**A second open.** `/proc` shows the same for a duplicate and for another open of the inode.
+
+| Option | Result |
 |---|---|
-| A mapping still exists at the fence | Inherent, and documented as an unfinished update: a store sends no request |
-| The mapping and its descriptor are closed | E55. A release of the lock in the last FLUSH would close it, except beside a concurrent fill. Not built: a FLUSH does not show whether a mapping remains, so `mmap`, a prefetch and `close` would lose their pages |
-| The closing process has another writable descriptor of the file | E55. `/proc` does not show whether that is a duplicate of the closed one. A comparison of the access modes would narrow it; not built |
-| An append that `fsync` or `O_SYNC` has finished | No report, also in shared append mode (`TestFenceReportsNoLossForASyncedAppend`) |
+| Compare the access modes | Built. No call changes them |
+| Compare `O_APPEND` or the position | Rejected on paper: `F_SETFL` and `lseek` send no request, so a duplicate could pass for another open |
+| Remember the number of each handle's descriptor from its last call, until its FLUSH | Rejected on paper: another thread can have freed that number without having sent its FLUSH yet, and a `dup` can have reused it. That would miss a mark |
+| **Duplicate the descriptor with `pidfd_getfd`, and see which handle its `F_OFD_GETLK` has** | Built. It runs only if the process or an ancestor has opened a second handle with that access mode |
+
+The duplicate delays the RELEASE of the other handle, and so the end of its `flock`. Each close of that inode therefore waits for running probes.
+
+### What remains
+
+| Case | Reason |
+|---|---|
+| A mapping still exists at the fence | Documented as an unfinished update: a store sends no request |
+| `munmap` follows the `close` | No server can close it. `fuse_vma_close` sends a request only for dirty pages, and the RELEASE is asynchronous. So until that arrives, the node has seen the same as for a mapping that still exists and is stored to, which must be marked |
+| The close is part of an `execve` | `pidfd_getfd`, `kcmp` and `/proc/PID/maps` all wait for the lock that it holds during its FLUSH. The node gives a probe up once that is blocked, and the mappings after 250 ms |
+| The process has over 16 other descriptors of the file, has received one through a socket, or cannot be traced; a probe takes 1 s | Not proven to be unavoidable. The limit keeps N closes from costing N² probes. Each such doubt leaves the handle unfinished until its RELEASE |
 
 The history checker had required a failed write. That was too strict for a write that runs at the fence and then succeeds in the next incarnation.
 It now also accepts one report for each fence and file, if all of these hold:
@@ -74,8 +96,7 @@ It now also accepts one report for each fence and file, if all of these hold:
 - That incarnation had a write of the file in the `mixed` workload that was running at the fence.
 - None of its last writes of the file failed, because a failed one already explains one report.
 
-After a closed write the report stays a violation. It has the message of E55 unless a write of that node which began over 1 s later succeeded before the fence.
-A run may have one such violation as an expected failure; the earlier filter took any `EIO` of a synced write.
+After a closed write the report is a violation. While the two cases above were open, a run could have one as an expected failure; now it can have none.
 
 A first version accepted a report after any write of that last second, and replaced the row of E55 with a sentence in `docs/posix.md`. It was rejected as a weaker promise:
 nearly every file has such a write at each fence.

@@ -80,8 +80,6 @@ type cluster struct {
 
 	mutex   sync.Mutex
 	daemons []*daemon
-	// falseLossReports has an error for each sync that has failed on a healthy node, although no write had failed.
-	falseLossReports []error
 }
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {

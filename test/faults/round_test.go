@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -135,17 +133,10 @@ func (r *round) listRecords() []string {
 	return paths
 }
 
-const falseLossReport = `mixed write failed with "EIO" ` + check.ReportAfterClose + " (count 1)"
-
 // requireCleanEnd fails the test unless the round has no violation and leaves a consistent volume.
 // It then removes the files and the records of the round.
 func (r *round) requireCleanEnd(auditor *node) {
 	for _, violation := range r.finish(auditor) {
-		if violation.Message == falseLossReport {
-			r.falseLossReports = append(r.falseLossReports, errors.New(violation.String()))
-			knownbug.ExpectRareViolations(r.t, "E55", "mixed write failed", 1, r.falseLossReports)
-			continue
-		}
 		assert.Fail(r.t, fmt.Sprintf("%s: %v", r.name, violation))
 	}
 	require.NoError(r.t, r.checkDiskTrace())

@@ -1,11 +1,13 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,27 +157,96 @@ func TestFenceReportsNoLossForAClosedFile(t *testing.T) {
 	testfs.WriteFile(t, hookPath, "block")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
 	a, b := cluster.GetMount(0), cluster.GetMount(1)
+	openOld := func(name string, flags int) *os.File {
+		testfs.WriteFile(t, a+name, "old")
+		return testfs.OpenFile(t, a+name, flags)
+	}
+	storeAndSync := func(file *os.File) (mapping []byte) {
+		mapping = testfs.MapFile(t, file, len("old"), unix.MAP_SHARED)
+		require.NoError(t, errors.Join(testfs.CopyInKernel(mapping, []byte("new")), unix.Msync(mapping, unix.MS_SYNC)))
+		return mapping
+	}
+	writeAndClose := func(file *os.File) {
+		_, err := file.WriteString("new")
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
 	testfs.WriteFile(t, a+"/written", "new")
-	testfs.WriteFile(t, a+"/mapped", "old")
-	file := testfs.OpenFile(t, a+"/mapped", unix.O_RDWR)
-	mapping := testfs.MapFile(t, file, len("old"), unix.MAP_SHARED)
-	require.NoError(t, testfs.CopyInKernel(mapping, []byte("new")))
-	require.NoError(t, errors.Join(unix.Msync(mapping, unix.MS_SYNC), testfs.UnmapFile(mapping), file.Close()))
-	testfs.WriteFile(t, a+"/opened-twice", "old")
-	require.NoError(t, testfs.OpenFile(t, a+"/opened-twice", unix.O_WRONLY).Sync())
-	file = testfs.OpenFile(t, a+"/opened-twice", unix.O_WRONLY)
-	_, err := file.WriteString("new")
-	require.NoError(t, errors.Join(err, file.Close()))
+	file := openOld("/mapped", unix.O_RDWR)
+	require.NoError(t, errors.Join(testfs.UnmapFile(storeAndSync(file)), file.Close()))
+	// The last O_RDWR descriptor has had no mapping.
+	last := openOld("/mapped-twice", unix.O_RDWR)
+	file = testfs.OpenFile(t, a+"/mapped-twice", unix.O_RDWR)
+	require.NoError(t, errors.Join(testfs.UnmapFile(storeAndSync(file)), file.Close(), last.Close()))
+	for name, flags := range map[string]int{"/opened-twice": unix.O_WRONLY, "/other-mode": unix.O_RDWR} {
+		require.NoError(t, openOld(name, flags).Sync())
+		writeAndClose(testfs.OpenFile(t, a+name, unix.O_WRONLY))
+	}
+
+	// These keep a descriptor or a mapping of the handle that has written.
+	require.NoError(t, openOld("/duplicated", unix.O_WRONLY).Sync())
+	file = testfs.OpenFile(t, a+"/duplicated", unix.O_WRONLY)
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(duplicate)
+	writeAndClose(file)
+	file = openOld("/still-mapped", unix.O_RDWR)
+	storeAndSync(file)
+	require.NoError(t, file.Close())
+	file = openOld("/unmapped-last", unix.O_RDWR)
+	mapping := storeAndSync(file)
+	require.NoError(t, errors.Join(file.Close(), testfs.UnmapFile(mapping)))
 	cluster.GetNode(0).Pause()
 	require.NoError(t, os.Remove(hookPath))
 	defer resumeUntilReleased(t, cluster, a)
 
-	require.NoError(t, testfs.OpenFile(t, b+"/written", unix.O_RDWR).Sync())
-	for _, name := range []string{"/mapped", "/opened-twice"} {
-		knownbug.ExpectViolation(t, "E55", "input/output error", testfs.OpenFile(t, b+name, unix.O_RDWR).Sync())
-		require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), "second fsync of %s", name)
+	syncFile := func(name string) error { return testfs.OpenFile(t, b+name, unix.O_RDWR).Sync() }
+	for _, name := range []string{"/written", "/mapped", "/mapped-twice", "/opened-twice", "/other-mode"} {
+		require.NoError(t, syncFile(name), name)
+		require.NoError(t, os.Link(b+name, b+name+".link"))
 		testfs.RequireContent(t, b+name, "new")
 	}
+	require.ErrorIs(t, syncFile("/duplicated"), unix.EIO)
+	require.ErrorIs(t, syncFile("/still-mapped"), unix.EIO)
+	knownbug.ExpectViolation(t, "E55", "input/output error", syncFile("/unmapped-last"))
+	require.NoError(t, syncFile("/unmapped-last"))
+	testfs.RequireContent(t, b+"/unmapped-last", "new")
+}
+
+// The kernel closes these descriptors while it holds the lock that a probe of the others, or a list of the mappings, needs.
+func TestExecutionClosesAFileThatIsOpenTwice(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	_, a, b := startClusterWithTarget(t)
+	start := time.Now()
+	testfs.RunScript(t, a, `exec 3>> log; for _ in $(seq 20); do perl -e 'open(F, ">>", "log") or die; syswrite(F, "x"); exec "true"'; done`)
+	require.Less(t, time.Since(start), 15*time.Second, "each probe has waited for its timeout")
+	testfs.RequireContent(t, b+"/log", strings.Repeat("x", 20))
+}
+
+// A probe's duplicate must not keep the lock of a descriptor that another thread closes.
+func TestCloseEndsAFlockBesideProbesOfItsDescriptor(t *testing.T) {
+	t.Parallel()
+	_, a, b := startClusterWithTarget(t)
+	contender := testfs.OpenFile(t, b+"/target", unix.O_RDONLY)
+	testfs.RepeatDuring(t, func() error {
+		descriptor, err := unix.Open(a+"/target", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		_, err = unix.Write(descriptor, []byte("new"))
+		return errors.Join(err, unix.Close(descriptor))
+	}, func() error {
+		for range 300 {
+			holder, err := unix.Open(a+"/target", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+			if err == nil {
+				err = errors.Join(unix.Flock(holder, unix.LOCK_EX), unix.Close(holder))
+			}
+			if err := cmp.Or(err, unix.Flock(int(contender.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.Flock(int(contender.Fd()), unix.LOCK_UN)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func TestCrashFailsNoReaderOfALogThatNodesAppendToInTurn(t *testing.T) {

@@ -8,7 +8,7 @@
 // passed through a socket, or a child's descriptor with O_CLOEXEC, which every concurrent fork and exec has for a moment. It lasts
 // until the next write or FLUSH, or until the absence of a RELEASE shows it.
 //
-// The only lock is that of a File, under which /proc is read.
+// The only lock is that of a File, under which /proc is read and a Matcher runs.
 package lastclose
 
 import (
@@ -17,6 +17,12 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
+
+// Matcher tells the descriptors of one open file from those of other opens of its inode, which look the same in /proc.
+type Matcher interface {
+	// MayHaveOwn is false only if none of descriptors, which thread has of the inode, belongs to the open file.
+	MayHaveOwn(thread uint32, descriptors []procinfo.WritableDescriptor) bool
+}
 
 // File follows the processes that have descriptors of one open file.
 type File struct {
@@ -37,7 +43,7 @@ func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) 
 }
 
 // IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH. The caller calls endClose before its reply.
-func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) (isLast bool, endClose func()) {
+func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher) (isLast bool, endClose func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	process := proc.ReadProcessID(closer)
@@ -46,18 +52,18 @@ func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) (isLast bool, e
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return holder == closer || proc.HasThread(process, holder) })
 	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode)
-	if err != nil || f.isAmong(proc, closer, descriptors, true) {
+	if err != nil || f.isAmong(proc, matcher, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)
 		return false, endClose
 	}
-	return !f.isOpenInOtherProcess(proc, process, closer), endClose
+	return !f.isOpenInOtherProcess(proc, matcher, process, closer), endClose
 }
 
 // isOpenInOtherProcess requires f.mutex, and updates f.holders.
-func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, process, closer uint32) bool {
-	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, holder, true) })
+func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, matcher Matcher, process, closer uint32) bool {
+	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, matcher, holder, true) })
 	for _, descendant := range proc.ListNewDescendants(process, f.idsAtOpen) {
-		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, descendant, false) {
+		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, matcher, descendant, false) {
 			f.holders = append(f.holders, descendant)
 		}
 	}
@@ -66,23 +72,28 @@ func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, process, closer uint3
 	}
 	// The thread that has opened the file may have ended before its process.
 	parent := proc.ReadParentID(closer)
-	return parent != 0 && f.hasDescriptor(proc, parent, true)
+	return parent != 0 && f.hasDescriptor(proc, matcher, parent, true)
 }
 
-func (f *File) hasDescriptor(proc *procinfo.Reader, thread uint32, countsCloseOnExec bool) bool {
+func (f *File) hasDescriptor(proc *procinfo.Reader, matcher Matcher, thread uint32, countsCloseOnExec bool) bool {
 	descriptors, err := proc.FindWritableDescriptors(thread, f.inode)
-	return err != nil || f.isAmong(proc, thread, descriptors, countsCloseOnExec)
+	return err != nil || f.isAmong(proc, matcher, thread, descriptors, countsCloseOnExec)
 }
 
-func (f *File) isAmong(proc *procinfo.Reader, thread uint32, descriptors []procinfo.WritableDescriptor, countsCloseOnExec bool) bool {
+func (f *File) isAmong(proc *procinfo.Reader, matcher Matcher, thread uint32, descriptors []procinfo.WritableDescriptor, countsCloseOnExec bool) bool {
 	var mounts procinfo.MountTable
-	return slices.ContainsFunc(descriptors, func(descriptor procinfo.WritableDescriptor) bool {
+	var candidates []procinfo.WritableDescriptor
+	for _, descriptor := range descriptors {
 		if descriptor.IsCloseOnExec && !countsCloseOnExec {
-			return false
+			continue
 		} else if mounts == (procinfo.MountTable{}) {
 			mounts = proc.ReadMountTable(thread)
 		}
-		device, isKnown := mounts.FindDevice(descriptor.MountID)
-		return !isKnown || device == f.device
-	})
+		if device, isKnown := mounts.FindDevice(descriptor.MountID); !isKnown {
+			return true // No request may go to another file system.
+		} else if device == f.device {
+			candidates = append(candidates, descriptor)
+		}
+	}
+	return len(candidates) > 0 && matcher.MayHaveOwn(thread, candidates)
 }

@@ -28,8 +28,13 @@ func openFile(t testing.TB, deviceOffset uint64) (*os.File, *lastclose.File) {
 	return descriptor, file
 }
 
+// singleOpen is the lastclose.Matcher of a file that is open once.
+type singleOpen struct{}
+
+func (singleOpen) MayHaveOwn(uint32, []procinfo.WritableDescriptor) bool { return true }
+
 func isLastClose(file *lastclose.File, closer uint32) bool {
-	isLast, endClose := file.IsLastClose(procinfo.Host, closer)
+	isLast, endClose := file.IsLastClose(procinfo.Host, closer, singleOpen{})
 	endClose()
 	return isLast
 }

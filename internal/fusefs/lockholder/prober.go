@@ -32,31 +32,56 @@ type probe struct {
 
 // findHandle reports false if the descriptor has been closed, or belongs to another mount by now.
 func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKnown bool, _ error) {
-	var result probe
 	finished := make(chan error)
 	isolation.RunOnDisposableThread(func() {
 		if err := isolation.DetachDescriptors(); err != nil {
 			finished <- err
 			return
 		}
-		thread := uint32(unix.Gettid())
-		p.probes.Store(thread, &result)
-		p.runningCount.Add(1)
-		defer p.runningCount.Add(-1)
-		defer p.probes.Delete(thread)
 		duplicate, err := duplicateDescriptor(process, descriptor)
 		if err != nil {
 			finished <- err
 			return
 		}
-		// The close waits for the file's writeback, and so possibly for the node's next incarnation. It can also take the file's lock.
-		defer func() { _, _ = childcall.Syscall(unix.SYS_CLOSE, uintptr(duplicate)) }()
-		for errors.Is(unix.FcntlFlock(uintptr(duplicate), unix.F_OFD_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}), unix.EINTR) {
-		}
-		finished <- nil
+		p.ProbeAndClose(duplicate, func(found uint64, isFound bool) {
+			handle, isKnown = found, isFound
+			finished <- nil
+		})
 	})
 	err := <-finished
-	return result.handle.Load(), result.isAnswered.Load(), err
+	return handle, isKnown, err
+}
+
+// ProbeAndClose requires a thread with a descriptor table of its own. It passes the FUSE handle of duplicate to report, and then closes
+// that. The close waits for the file's writeback, and so possibly for the node's next incarnation. It can also take the file's lock.
+func (p *Prober) ProbeAndClose(duplicate int, report func(handle uint64, isKnown bool)) {
+	var result probe
+	thread := uint32(unix.Gettid())
+	p.probes.Store(thread, &result)
+	p.runningCount.Add(1)
+	defer p.runningCount.Add(-1)
+	defer p.probes.Delete(thread)
+	for errors.Is(unix.FcntlFlock(uintptr(duplicate), unix.F_OFD_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}), unix.EINTR) {
+	}
+	report(result.handle.Load(), result.isAnswered.Load())
+	_, _ = childcall.Syscall(unix.SYS_CLOSE, uintptr(duplicate))
+}
+
+// DuplicateThreadDescriptor returns EBADF only if thread, which belongs to process, has no such descriptor. It waits for an execve of process.
+func DuplicateThreadDescriptor(process, thread uint32, descriptor int) (duplicate int, _ error) {
+	const pidfdThread, kcmpFiles = unix.O_EXCL, 2
+	pidfd, err := unix.PidfdOpen(int(thread), pidfdThread)
+	if errors.Is(err, unix.EINVAL) { // Before Linux 6.9, a pidfd reaches only the table of the main thread.
+		if order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(process), uintptr(thread), kcmpFiles); thread != process && (errno != 0 || order != 0) {
+			return 0, errNoDuplicate
+		}
+		pidfd, err = unix.PidfdOpen(int(process), 0)
+	}
+	if err != nil {
+		return 0, errNoDuplicate
+	}
+	defer unix.Close(pidfd)
+	return unix.PidfdGetfd(pidfd, descriptor, 0)
 }
 
 func duplicateDescriptor(process uint32, descriptor int) (int, error) {

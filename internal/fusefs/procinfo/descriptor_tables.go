@@ -45,7 +45,7 @@ type descriptorTables struct {
 var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) }}
 
 // scanDescriptors calls visit with the start of the fdinfo of each descriptor of thread. That has the lines pos, flags, mnt_id and ino.
-func (r *Reader) scanDescriptors(thread uint32, visit func(info []byte)) error {
+func (r *Reader) scanDescriptors(thread uint32, visit func(number int, info []byte)) error {
 	table, numbers, err := r.listTable(thread)
 	if err != nil {
 		return ignoreExit(err)
@@ -58,7 +58,7 @@ func (r *Reader) scanDescriptors(thread uint32, visit func(info []byte)) error {
 	for _, number := range numbers {
 		length, err := r.tables.readInfo(table, number, buffer[:], fileLimit)
 		if err == nil {
-			visit(buffer[:length])
+			visit(number, buffer[:length])
 		} else if ignoreExit(err) != nil {
 			r.tables.closeTable(table)
 			return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -19,6 +20,7 @@ const maxMappingCount = 1 << 16
 type Mapping struct {
 	Start, End            uint64
 	offset, device, inode uint64
+	isWritable            bool
 }
 
 func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) (mappings []Mapping, isKnown bool) {
@@ -40,8 +42,9 @@ func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) 
 		}
 		var m Mapping
 		var major, minor uint32
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.Start, &m.End, new(string), &m.offset, &major, &minor, &m.inode); err == nil {
-			m.device = unix.Mkdev(major, minor)
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.Start, &m.End, &permissions, &m.offset, &major, &minor, &m.inode); err == nil {
+			m.device, m.isWritable = unix.Mkdev(major, minor), strings.Contains(permissions, "w")
 			mappings = append(mappings, m)
 		}
 	}
@@ -75,19 +78,27 @@ func (r *Reader) FindMappingPath(thread uint32, device, inode uint64) string {
 	return ""
 }
 
+// MapsForWriting reports whether the process of thread is known to have a writable MAP_SHARED mapping of inode on device. It waits for
+// the mmap lock of that process, and for its execve.
+func (r *Reader) MapsForWriting(thread uint32, device, inode uint64) bool {
+	mappings := r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device })
+	return slices.ContainsFunc(mappings, func(m Mapping) bool { return m.inode == inode && m.isWritable })
+}
+
 // mappingQuery is struct procmap_query of linux/fs.h.
 type mappingQuery struct {
-	size, flags, address            uint64
-	start, end, _, _, offset, inode uint64
-	major, minor                    uint32
-	_                               [3]uint64
+	size, flags, address                       uint64
+	start, end, mappingFlags, _, offset, inode uint64
+	major, minor                               uint32
+	_                                          [3]uint64
 }
 
 // querySharedMappings uses PROCMAP_QUERY of Linux 6.11, which formats no text for the other mappings.
 func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSupported bool) {
 	const (
-		request = 3<<30 | unsafe.Sizeof(mappingQuery{})<<16 | 'f'<<8 | 17
-		flags   = 0x08 | 0x10 | 0x20 // VMA_SHARED, COVERING_OR_NEXT_VMA and FILE_BACKED_VMA
+		request      = 3<<30 | unsafe.Sizeof(mappingQuery{})<<16 | 'f'<<8 | 17
+		flags        = 0x08 | 0x10 | 0x20 // VMA_SHARED, COVERING_OR_NEXT_VMA and FILE_BACKED_VMA
+		writableFlag = 0x02
 	)
 	descriptor, err := unix.Open(r.getThreadPath(thread, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -99,7 +110,8 @@ func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSuppo
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(&query))); errno != 0 {
 			return mappings, errno == unix.ENOENT
 		}
-		mappings, address = append(mappings, Mapping{query.start, query.end, query.offset, unix.Mkdev(query.major, query.minor), query.inode}), query.end
+		mapping := Mapping{query.start, query.end, query.offset, unix.Mkdev(query.major, query.minor), query.inode, query.mappingFlags&writableFlag != 0}
+		mappings, address = append(mappings, mapping), query.end
 	}
 	return mappings, true
 }

@@ -31,7 +31,7 @@ func TestListSharedMappings(t *testing.T) {
 
 	isSelected := func(device uint64) bool { return device == status.Dev }
 	mappings := Host.ListSharedMappings(uint32(os.Getpid()), isSelected)
-	require.Equal(t, []Mapping{{sharedStart, sharedStart + uint64(os.Getpagesize()), 0, status.Dev, status.Ino}}, mappings)
+	require.Equal(t, []Mapping{{sharedStart, sharedStart + uint64(os.Getpagesize()), 0, status.Dev, status.Ino, false}}, mappings)
 	require.Equal(t, mappings, NewFake(root).ListSharedMappings(1, isSelected), "the result without PROCMAP_QUERY")
 	require.Empty(t, Host.ListSharedMappings(0, isSelected), "a hidden thread")
 }

@@ -43,6 +43,9 @@ func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 	return cpu, err == nil
 }
 
+// IsUninterruptible reports whether thread is in a wait that no handled signal ends, as for a lock of the kernel.
+func (r *Reader) IsUninterruptible(thread uint32) bool { return r.readStatField(thread, 0) == "D" }
+
 // readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
 func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
 	content, _ := r.readThreadFile(thread, "stat")

@@ -11,8 +11,9 @@ import (
 
 // WritableDescriptor is the fdinfo of a descriptor that is open for writing.
 type WritableDescriptor struct {
-	MountID       uint64
-	IsCloseOnExec bool
+	Number                     int
+	MountID                    uint64
+	IsCloseOnExec, IsWriteOnly bool
 }
 
 // FindWritableDescriptors returns the descriptors of thread for inode, on any file system. A thread that has exited has none.
@@ -27,7 +28,7 @@ type descriptorsByInode map[uint64][]WritableDescriptor
 
 // addWritableDescriptors adds those of the inodes that are keys of found. descriptorCount includes all others.
 func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) (descriptorCount int, err error) {
-	err = r.scanDescriptors(thread, func(info []byte) {
+	err = r.scanDescriptors(thread, func(number int, info []byte) {
 		descriptorCount++
 		_, inodeText, _ := bytes.Cut(info, []byte("\nino:\t"))
 		inodeText, _, _ = bytes.Cut(inodeText, []byte("\n"))
@@ -37,7 +38,7 @@ func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode)
 		}
 		flags, _ := parseField(string(info), "flags", "%o")
 		if mountID, _ := parseField(string(info), "mnt_id", "%d"); flags&unix.O_ACCMODE != unix.O_RDONLY {
-			found[inode] = append(found[inode], WritableDescriptor{mountID, flags&unix.O_CLOEXEC != 0})
+			found[inode] = append(found[inode], WritableDescriptor{number, mountID, flags&unix.O_CLOEXEC != 0, flags&unix.O_ACCMODE == unix.O_WRONLY})
 		}
 	})
 	return descriptorCount, err

@@ -133,7 +133,7 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 		}
 		n.isContested.Store(t.WasContested())
 		successor = t.GetSuccessor(n.inode)
-		if isForFill := n.isLockingForFill.Load(); n.inode.GetMode() != metacache.Exclusive { // Another call can have taken the lock, and buffered writes.
+		if isForFill := n.isLockingForFill.Load() && !n.handles.IsAwaitingRelease(); n.inode.GetMode() != metacache.Exclusive { // Another call can have taken the lock, and buffered writes.
 			record.WriterHasPages = (isForFill || n.kernel.HasPages()) && n.handles.NeedsWriterHasPages()
 		}
 		record.Writer, t.KeepsMutex = m.incarnation.ID, true

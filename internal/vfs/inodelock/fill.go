@@ -2,9 +2,13 @@ package inodelock
 
 import (
 	"context"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/wait"
 )
+
+const releasePollInterval = 250 * time.Microsecond
 
 // LockForPageFill returns with the inode's mutex and a lock held. Only one of a file's fills queues for the lock.
 func (m *Manager) LockForPageFill(ctx context.Context, n *File) error {
@@ -27,15 +31,26 @@ func (m *Manager) lockInModeOfHandles(ctx context.Context, n *File) error {
 	return m.lockForWritablePages(ctx, n)
 }
 
-// lockForWritablePages returns with the inode's mutex and the exclusive lock held, after Files.CommitWriterHasPages.
+// lockForWritablePages returns with the inode's mutex and the exclusive lock held, after Files.CommitWriterHasPages. It first waits for
+// the release of a closed handle, for which a crash would otherwise mark the file.
 func (m *Manager) lockForWritablePages(ctx context.Context, n *File) error {
 	n.isLockingForFill.Store(true)
 	defer n.isLockingForFill.Store(false)
 	if err := m.config.Appender.WaitForPublication(ctx, n.appends); err != nil {
 		return err
 	}
-	if err := m.LockExclusive(ctx, n, false); err != nil {
-		return err
+	for {
+		if err := m.LockExclusive(ctx, n, false); err != nil {
+			return err
+		} else if n.inode.GetRecord().WriterHasPages || !n.handles.IsAwaitingRelease() {
+			break
+		}
+		n.inode.Mutex.Unlock()
+		for n.handles.IsAwaitingRelease() {
+			if err := wait.Sleep(ctx, releasePollInterval); err != nil {
+				return err
+			}
+		}
 	}
 	err := m.files.CommitWriterHasPages(n.inode)
 	if err != nil {

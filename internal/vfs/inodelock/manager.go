@@ -32,6 +32,8 @@ type Handles interface {
 	AllowsWritableMapping() bool
 	// NeedsWriterHasPages is AllowsWritableMapping without the handles that are closing.
 	NeedsWriterHasPages() bool
+	// IsAwaitingRelease reports whether NeedsWriterHasPages is about to become false. It stays true for a bounded time.
+	IsAwaitingRelease() bool
 }
 
 // Files has the buffers and running calls of each file.

@@ -11,8 +11,8 @@ import (
 // The fence of a node with an unfinished descriptor or a writable page fails one fsync of that file, so a write that is running at
 // the fence explains one report. A write that has returned explains none.
 
-// ReportAfterClose is the reason of a violation that matches the known issue E55: a node can withdraw its announcement of a
-// closed descriptor as late as the kernel's RELEASE, for which no call waits.
+// ReportAfterClose is the reason of a violation in which a node has probably not withdrawn its announcement of a descriptor
+// before the return of its close.
 const ReportAfterClose = "although the fenced node had closed the file"
 
 // withdrawalTimeout is the time after the return of a write in which its node must have withdrawn the announcement, if it can commit.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -150,7 +151,12 @@ func startClusterWithFencedWriters(t *testing.T, flagsByName map[string]int) (a,
 	}
 	cluster.GetNode(0).Pause()
 	for name := range flagsByName {
-		require.Equal(t, unix.EIO, unix.Rename(b+name, b+"/target"), "the rename that waits for the fence")
+		renamed := make(chan error)
+		go func() {
+			runtime.LockOSThread() // The thread ends here, because its next open of the target would fail as the fallback of a move.
+			renamed <- unix.Rename(b+name, b+"/target")
+		}()
+		require.Equal(t, unix.EIO, <-renamed, "the rename that waits for the fence")
 	}
 	cluster.GetNode(0).Resume()
 	testfs.WaitForService(t, a)

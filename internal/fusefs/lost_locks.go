@@ -27,9 +27,8 @@ const (
 	// mappingSearchTimeout ends only the rejoin's wait for a search, which can itself be waiting for the rejoin.
 	mappingSearchTimeout = time.Second
 	searchRetryInterval  = time.Second
-	// verdictTimeout ends the wait of a failed write, whose inode lock an execve and so a search can be waiting for.
-	verdictTimeout      = 5 * time.Second
-	verdictPollInterval = 10 * time.Millisecond
+	// verdictTimeout ends the wait of a failed write for a stalled search, which can be waiting for an execve and so for its inode lock.
+	verdictTimeout = 5 * time.Second
 )
 
 var errHolderAlive = fmt.Errorf("%w: the holder of a lost advisory lock may still run", kv.ErrFenced)
@@ -87,12 +86,13 @@ func (s *Server) listMappableFiles() (files []lockholder.MappableFile) {
 // admitPageFill precedes the reply with a page of file. No program gets one that it can store to while a holder may be alive. The
 // timeout is for a fault that holds the mmap lock, which a search needs.
 func (l *lostLocks) admitPageFill(file *openFile) error {
-	for deadline := time.Now().Add(verdictTimeout); l.searchCount.Load() > 0 || l.killer.IsInitAHolder(); time.Sleep(verdictPollInterval) {
-		if !file.MayHaveWritablePages() {
-			break
-		} else if l.killer.IsInitAHolder() || time.Now().After(deadline) {
-			return errHolderAlive
-		}
+	isAdmitted := false
+	l.killer.WaitUnlessStalled(verdictTimeout, func() bool {
+		isAdmitted = (l.searchCount.Load() == 0 && !l.killer.IsInitAHolder()) || !file.MayHaveWritablePages()
+		return isAdmitted || l.killer.IsInitAHolder()
+	})
+	if !isAdmitted {
+		return errHolderAlive
 	}
 	return nil
 }
@@ -113,7 +113,7 @@ func (s *Server) repeatSearch(search func() error) bool {
 	defer eventloop.ReleaseProcessors()
 	defer s.device.SuspendMemoryLimit()()
 	for {
-		err := search()
+		err := s.lostLocks.killer.RunSearch(search)
 		if err == nil || errors.Is(err, lockholder.ErrConnectionEnded) {
 			return err == nil
 		}
@@ -192,12 +192,10 @@ func (s *Server) confirmWrite(ctx context.Context, admission *vfs.Admission, thr
 	if !errors.Is(err, kv.ErrFenced) || errors.Is(err, errHolderAlive) || s.state == nil {
 		return err
 	}
-	for deadline := time.Now().Add(verdictTimeout); !s.lostLocks.killer.IsKilled(thread) && len(s.state.ListLockedFiles()) > 0; {
-		if s.operations.fs.CheckHealth() == nil && s.lostLocks.searchCount.Load() == 0 || time.Now().After(deadline) {
-			break
-		}
-		time.Sleep(verdictPollInterval)
-	}
+	l := &s.lostLocks
+	l.killer.WaitUnlessStalled(verdictTimeout, func() bool {
+		return l.killer.IsKilled(thread) || len(s.state.ListLockedFiles()) == 0 || (s.operations.fs.CheckHealth() == nil && l.searchCount.Load() == 0)
+	})
 	return err
 }
 

@@ -24,6 +24,7 @@ const (
 	BeforeReply           Name = "before-reply"
 	AfterCallerAttach     Name = "after-caller-attach"
 	BeforeHolderSearch    Name = "before-holder-search"
+	DuringHolderSearch    Name = "during-holder-search"
 	BeforeCachingReply    Name = "before-caching-reply"
 	BeforeEarlyReadReply  Name = "before-early-read-reply"
 	BeforeRecall          Name = "before-recall"

@@ -34,6 +34,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -64,6 +65,7 @@ type Killer struct {
 	// sparedProcess is the node, also for its watchdog.
 	sparedProcess int
 	running       sync.Mutex
+	threads       searchThreads
 
 	// hasRefusals is false if killedThreads and filesOfInit are empty.
 	hasRefusals atomic.Bool
@@ -88,6 +90,7 @@ func (k *Killer) KillDescriptorHolders(files []mountstate.File) (remaining []mou
 	if k.isReadOnly() {
 		return nil, nil
 	}
+	hook.Pause(hook.DuringHolderSearch)
 	s := k.newSearch(files)
 	err = s.killHolders(s.findLockByDescriptor)
 	return s.listFilesWithPossibleMappers(), err

@@ -20,12 +20,13 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
 	validityPollInterval = 200 * time.Millisecond
-	// takeoverTimeout lets the next node mount, and held requests proceed, while the takeover continues. That node takes the locks
-	// whose holders may be left from the state.
+	// takeoverTimeout lets the next node mount while the takeover continues, and held requests proceed if that has stalled. That node
+	// takes the locks whose holders may be left from the state.
 	takeoverTimeout = 3 * time.Second
 	// sizeIncrement leaves the result of FIONREAD unchanged, which has 32 bits.
 	sizeIncrement = 1 << 32
@@ -141,6 +142,10 @@ func (c *child) takeOver(node int) error {
 	})
 	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }, new(backlog)) })
 	tasks.Go(func() { c.raiseSizes(inodes) })
+	go func() {
+		defer noteKilledHolders()
+		killer.WaitUnlessStalled(takeoverTimeout, func() bool { return wait.IsClosed(refuser.holdersKilled) })
+	}()
 	var areTasksFinished atomic.Bool
 	waitWithTimeout(func() {
 		tasks.Wait()
@@ -150,7 +155,7 @@ func (c *child) takeOver(node int) error {
 		// The tasks can wait for a request that the log has no room for, which only the abort ends.
 		return (refuser.isNeeded() || (!areTasksFinished.Load() && !c.state.GetRequestLog().HasOverflowed())) && !c.HasEnded()
 	}
-	if noteKilledHolders(); needsConnection() {
+	if needsConnection() {
 		close(refuser.takeoverEnded)
 		_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has exited.
 		for needsConnection() {
@@ -186,7 +191,11 @@ func killHolders(killer *lockholder.Killer, state *mountstate.State, noteKilledH
 		return nil
 	}
 	hook.Pause(hook.BeforeHolderSearch)
-	remaining, err := killer.KillDescriptorHolders(files)
+	var remaining []mountstate.File
+	err := killer.RunSearch(func() (err error) {
+		remaining, err = killer.KillDescriptorHolders(files)
+		return err
+	})
 	if noteKilledHolders(); err != nil {
 		return err
 	}

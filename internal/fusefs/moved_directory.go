@@ -163,7 +163,12 @@ func (o *operations) moveDentry(ctx context.Context, thread uint32, node, inode 
 	if mayHoldLock {
 		attemptCount, failure = removalAttemptCount, nil
 	}
+	move := pausingMove{pause: &o.renamePause}
+	defer move.finish()
 	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
+		if !mayHoldLock {
+			move.noteAttempt(drainTime)
+		}
 		attemptStart := wait.GetMonotonicTime()
 		if isMoved, err := o.tryMoveDentry(ctx, node, inode, drainTime); errors.Is(err, errUnreachable) {
 			return false, nil

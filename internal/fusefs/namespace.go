@@ -152,6 +152,11 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if !isSupported {
 		return fuse.EINVAL
 	}
+	hasRenameLock := in.NodeId != newParentNode
+	if hasRenameLock {
+		o.renamePause.startRename()
+		defer o.renamePause.finishRename()
+	}
 	from, to := nodeid.Entry{Parent: in.NodeId, Name: oldName}, nodeid.Entry{Parent: newParentNode, Name: newName}
 	o.noteLockedFiles(in.Pid, from, to)
 	finishSource, finishTarget := o.startLocalRename(interruption(cancel), in.Pid, from), o.startLocalRename(interruption(cancel), in.Pid, to)
@@ -176,7 +181,7 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	})
 	isCommitted := err == nil
 	if isCommitted {
-		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories)
+		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories, hasRenameLock)
 	}
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.

@@ -48,6 +48,7 @@ type operations struct {
 	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.
 	followingRename wait.Mutex
 	runningExchange atomic.Pointer[dentryExchange]
+	renamePause     renamePause
 	moveLog         moveLog
 	dentryRepairs   dentryRepairs
 	// unreachableNodes has the node ids of the directories whose dentries have recently failed to move.

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Working directories, watches and mounts belong to a dentry, and no notification moves one. So the rename of a directory returns
@@ -23,9 +24,12 @@ const untracedRenameTimeout = 2 * time.Second
 
 var errUnacknowledgedRename = errors.New("a directory has been renamed, but another node has not yet updated its kernel")
 
-// waitForOtherKernels precedes the successful reply to a RENAME that has moved directories.
-func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHeader, directories []uint64) error {
+// waitForOtherKernels precedes the successful reply to a RENAME, which has moved directories. hasRenameLock means that it has two parents.
+func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHeader, directories []uint64, hasRenameLock bool) error {
 	if len(directories) == 0 {
+		if hasRenameLock {
+			o.pauseRenamer(ctx, header)
+		}
 		return nil
 	}
 	outcome := make(chan error, 1)
@@ -38,10 +42,20 @@ func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHea
 	}()
 	select {
 	case err := <-outcome:
+		if err == nil && hasRenameLock {
+			o.pauseRenamer(ctx, header)
+		}
 		return err
 	case <-time.After(retry.StallTimeout):
 	}
-	if o.newCallControl(ctx, header).TryReturnAfter(outcome) {
+	if o.newCallControl(ctx, header).tryReturnAfterTask(func() error {
+		stopTime := wait.GetMonotonicTime()
+		err := <-outcome
+		if err == nil && hasRenameLock {
+			o.waitForStarvedMoves(stopTime)
+		}
+		return err
+	}) {
 		return nil
 	}
 	// orderedRename excludes the deadlock of two such callers, unless ptrace has failed for a reason that it could not foresee.
@@ -86,6 +100,8 @@ func (s *Server) FollowRename(ctx context.Context, directory uint64) error {
 
 // moveAllDentries gives each dentry of directory its present name, or notes that it is unreachable. It fails only with ctx.
 func (o *operations) moveAllDentries(ctx context.Context, directory uint64) error {
+	move := pausingMove{pause: &o.renamePause}
+	defer move.finish()
 	for _, node := range append(o.server.directories.ListAliases(directory), directory) {
 		if !o.server.directories.HasNode(node) {
 			continue
@@ -93,6 +109,7 @@ func (o *operations) moveAllDentries(ctx context.Context, directory uint64) erro
 			return err
 		}
 		for drainTime, failureCount := time.Duration(0), 0; ; {
+			move.noteAttempt(drainTime)
 			err := o.tryFollowRename(ctx, node, directory, drainTime)
 			if ctx.Err() != nil {
 				return ctx.Err()

@@ -14,9 +14,10 @@ import (
 const (
 	// minDiskStallTicks is how long the log may be behind a majority's before that counts as a stall.
 	minDiskStallTicks = 2
-	// demotionPeriod is how long a replica that has been a slow leader is no fit successor. If the role itself makes
-	// every replica slow, it therefore moves at most once to each in that time.
-	demotionPeriod = 2 * time.Minute
+	// A replica that has been a slow leader is no fit successor for minDemotionPeriod, which is short because its successor can turn
+	// out slower. The period doubles up to maxDemotionPeriod with each demotion within that time of the end of the last one. If the
+	// role itself makes every replica slow, it therefore soon moves only once to each in maxDemotionPeriod.
+	minDemotionPeriod, maxDemotionPeriod = 8 * time.Second, 2 * time.Minute
 	// maxFitnessAge is the age up to which a follower's report counts.
 	maxFitnessAge = 500 * time.Millisecond
 )
@@ -39,8 +40,8 @@ type fitnessState struct {
 	slowness slowness.Meter
 	steal    slowness.StealMeter
 	lag      catchup.LagMeter
-	// demotedUntil is the boot time at which the demotionPeriod of this replica ends.
-	demotedUntil time.Duration
+	// demotedUntil is the boot time at which the last demotionPeriod of this replica ends.
+	demotedUntil, demotionPeriod time.Duration
 	// reportedFitness has the last report of each follower.
 	reportedFitness map[uint64]fitness
 }
@@ -113,9 +114,17 @@ func (replica *Replica) TryDemote() (isDemoted bool) {
 	best := replica.findBestFitness()
 	hasFasterFollower := replica.slowness.IsSlow() && best >= fit || replica.steal.IsHigh() && best >= uncontended
 	if isDemoted = hasFasterFollower && replica.drainingTerm != replica.hardState.Term; isDemoted {
-		replica.demotedUntil = wait.GetBootTime() + demotionPeriod
+		replica.startDemotion(wait.GetBootTime())
 	}
 	return isDemoted
+}
+
+func (s *fitnessState) startDemotion(now time.Duration) {
+	if now > s.demotedUntil+maxDemotionPeriod {
+		s.demotionPeriod = 0
+	}
+	s.demotionPeriod = min(max(2*s.demotionPeriod, minDemotionPeriod), maxDemotionPeriod)
+	s.demotedUntil = now + s.demotionPeriod
 }
 
 // IsCaughtUp reports whether this replica leads, or applies its leader's entries within catchup.MaxLag.

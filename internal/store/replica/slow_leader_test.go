@@ -27,3 +27,16 @@ func TestContendedLeaderIsDemotedOnlyBesideAnUncontendedVoter(t *testing.T) {
 	replica.acknowledged[3], replica.reportedFitness[3] = answeredAt, fit
 	require.False(t, replica.TryDemote(), "only a learner is uncontended")
 }
+
+func TestDemotionPeriodGrowsOnlyWhileDemotionsRecur(t *testing.T) {
+	var s fitnessState
+	now := time.Hour
+	for _, expectedSeconds := range []int{8, 16, 32, 64, 120, 120} {
+		s.startDemotion(now)
+		require.Equal(t, now+time.Duration(expectedSeconds)*time.Second, s.demotedUntil)
+		now = s.demotedUntil + time.Minute
+	}
+	now += 2 * time.Minute
+	s.startDemotion(now)
+	require.Equal(t, now+8*time.Second, s.demotedUntil)
+}

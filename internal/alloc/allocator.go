@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -70,6 +71,8 @@ func (m *demandMeter) add(now time.Duration, blockCount uint64) uint64 {
 type Allocator struct {
 	incarnation *membership.Incarnation
 	volume      meta.Volume
+	// stripes is nil for a local disk.
+	stripes *straggler.Monitor
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit                     atomic.Uint64
 	isShort, isStalled, isContended atomic.Bool
@@ -90,6 +93,7 @@ type Allocator struct {
 	retirementCutoff time.Duration
 	demand           demandMeter
 	filler           holeFiller
+	skipCredit       uint64
 	lastUsed         time.Duration
 	// nextClaimAhead delays background claims after one has failed.
 	nextClaimAhead time.Duration
@@ -98,6 +102,7 @@ type Allocator struct {
 // NewAllocator returns an allocator that owns no area yet.
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
 	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}, isOpen: func(uint64) bool { return true }}
+	a.stripes, a.skipCredit = incarnation.Writer.GetStripeMonitor(), maxSkipCredit
 	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }
@@ -217,6 +222,7 @@ func (a *Allocator) takeBlocks(reservation *Reservation, blockCount uint64) (run
 	reservation.blockCount -= coveredCount
 	a.lastUsed = a.incarnation.Now()
 	demandBlocks := min(a.demand.add(a.lastUsed, blockCount), a.demandLimit.Load())
+	a.skipSlowBlocks(blockCount)
 	for a.freeBlocks -= blockCount; blockCount > 0; {
 		area := a.active[0]
 		count := min(blockCount, area.freeBlocks)
@@ -234,18 +240,27 @@ func (area *ownedArea) take(runs []meta.Run, blockCount uint64) []meta.Run {
 	area.freeBlocks -= blockCount
 	area.unfinishedBlocks += blockCount
 	for blockCount > 0 {
-		nearby := area.free[:min(len(area.free), contiguousSearchLimit)]
-		index := max(slices.IndexFunc(nearby, func(run meta.Run) bool { return run.Count >= blockCount }), 0)
-		source := &area.free[index]
-		taken := meta.Run{Block: source.Block, Count: min(source.Count, blockCount)}
-		runs = append(runs, taken)
-		blockCount -= taken.Count
-		if *source = (meta.Run{Block: taken.GetEnd(), Count: source.Count - taken.Count}); source.Count == 0 {
-			copy(area.free[1:], area.free[:index])
-			area.free = area.free[1:]
-		}
+		index := area.findSource(blockCount)
+		taken := meta.Run{Block: area.free[index].Block, Count: min(area.free[index].Count, blockCount)}
+		area.removeFreeBlocks(index, taken.Count)
+		runs, blockCount = append(runs, taken), blockCount-taken.Count
 	}
 	return runs
+}
+
+// findSource returns the index of the free run from which an allocation of blockCount blocks starts.
+func (area *ownedArea) findSource(blockCount uint64) int {
+	nearby := area.free[:min(len(area.free), contiguousSearchLimit)]
+	return max(slices.IndexFunc(nearby, func(run meta.Run) bool { return run.Count >= blockCount }), 0)
+}
+
+// removeFreeBlocks removes the first blockCount blocks of the free run at index.
+func (area *ownedArea) removeFreeBlocks(index int, blockCount uint64) {
+	source := &area.free[index]
+	if *source = (meta.Run{Block: source.Block + blockCount, Count: source.Count - blockCount}); source.Count == 0 {
+		copy(area.free[1:], area.free[:index])
+		area.free = area.free[1:]
+	}
 }
 
 func (a *Allocator) retireFirstArea() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 )
 
 // The path of an NBD disk is remotePrefix, the host:port of each stripe's server separated by commas,
@@ -100,6 +101,14 @@ func (d *Device) CountStripes() int64 {
 		return 1
 	}
 	return int64(d.remote.CountStripes())
+}
+
+// GetStripeMonitor returns the latencies of the NBD servers, or nil for a local disk.
+func (d *Device) GetStripeMonitor() *straggler.Monitor {
+	if !d.IsRemote() {
+		return nil
+	}
+	return d.remote.GetMonitor()
 }
 
 // LacksStripeLabels reports whether the disk is striped, and a stripe cannot be told from another.

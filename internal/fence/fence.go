@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 )
 
 // Values of Config.Method.
@@ -70,6 +71,8 @@ type Writer interface {
 	Write(offset int64, segments [][]byte) error
 	// FindHole is disk.Device.FindHole.
 	FindHole(offset int64) int64
+	// GetStripeMonitor is disk.Device.GetStripeMonitor.
+	GetStripeMonitor() *straggler.Monitor
 	// Close waits for in-flight writes and gives up disk access. It is idempotent.
 	Close() error
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -75,6 +76,8 @@ func (h *host) InspectLiveness(victim fence.Identity) fence.Liveness {
 }
 
 func (w hostWriter) FindHole(int64) int64 { return math.MaxInt64 }
+
+func (w hostWriter) GetStripeMonitor() *straggler.Monitor { return nil }
 
 func (w hostWriter) Write(offset int64, segments [][]byte) error {
 	err := w.Writer.Write(offset, segments)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 )
 
 // writer is the Writer of every method. It copies segments into an aligned buffer and writes that
@@ -47,6 +48,8 @@ func newWriter(ownDevice *disk.Device, bufferName string) (*writer, error) {
 func (w *writer) Identity() Identity { return w.identity }
 
 func (w *writer) FindHole(offset int64) int64 { return w.device.FindHole(offset) }
+
+func (w *writer) GetStripeMonitor() *straggler.Monitor { return w.device.GetStripeMonitor() }
 
 func (w *writer) Write(offset int64, segments [][]byte) error {
 	w.mutex.RLock()

@@ -29,6 +29,7 @@ var (
 	DiskWriteDuration = newHistogram("leasefs_disk_write_duration_seconds", "Duration of synchronous disk writes.", nil)
 	DiskReadBytes     = newCounter("leasefs_disk_read_bytes_total", "Bytes read from the disk.")
 	DiskWrittenBytes  = newCounter("leasefs_disk_written_bytes_total", "Bytes written to the disk.")
+	SkippedBytes      = newCounter("leasefs_disk_skipped_bytes_total", "Free bytes that allocations have skipped, because their NBD server is slow.")
 	ChecksumErrors    = newCounter("leasefs_checksum_errors_total", "Chunks that failed their checksum.")
 
 	Recalls           = newCounter("leasefs_recalls_total", "Recalls that this node served.")

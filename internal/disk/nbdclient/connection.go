@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
@@ -30,8 +31,14 @@ type request struct {
 	buffer  []byte
 	offset  int64
 	// startTick is connection.tickCount at the start.
-	startTick int
-	result    chan error
+	startTick   int
+	measurement straggler.Request
+	result      chan error
+}
+
+func (r *request) finish(err error) {
+	r.measurement.Finish()
+	r.result <- err
 }
 
 var requestPool = sync.Pool{New: func() any { return &request{result: make(chan error, 1)} }}
@@ -95,10 +102,14 @@ type link struct {
 }
 
 func (c *connection) sendRequest(command uint32, buffer []byte, offset int64) *request {
+	return c.sendMeasuredRequest(command, buffer, offset, straggler.Request{})
+}
+
+func (c *connection) sendMeasuredRequest(command uint32, buffer []byte, offset int64, measurement straggler.Request) *request {
 	r := requestPool.Get().(*request) //nolint:forcetypeassert // The pool has one type.
-	r.command, r.buffer, r.offset = command, buffer, offset
+	r.command, r.buffer, r.offset, r.measurement = command, buffer, offset, measurement
 	if cookie, l, err := c.registerRequest(r); err != nil {
-		r.result <- err
+		r.finish(err)
 	} else if l != nil { // Any later link gets the request from startLink.
 		r.queue(l.stream, cookie)
 		eventloop.ScheduleFlush(l.stream)
@@ -151,7 +162,7 @@ func (l *link) Receive(input []byte) (consumed int, err error) {
 		if consumed, l.unfilled = consumed+length, l.unfilled[length:]; len(l.unfilled) > 0 {
 			return consumed, nil
 		}
-		c.pending[l.receivingCookie].result <- c.convertErrno(errno)
+		c.pending[l.receivingCookie].finish(c.convertErrno(errno))
 		delete(c.pending, l.receivingCookie)
 		l.receivingCookie, l.unfilled = 0, nil
 	}
@@ -188,7 +199,7 @@ func (c *connection) close(cause error) {
 		c.err = fmt.Errorf("NBD server %s: %w: %s", c.address, ErrConnectionLost, cause.Error())
 	}
 	for _, r := range c.pending {
-		r.result <- c.err
+		r.finish(c.err)
 	}
 	clear(c.pending)
 	l := c.link

@@ -11,7 +11,7 @@
 //
 // Only Reconnect replaces a session that has ended.
 //
-// Lock order: connection.mutex, then that of a rawio.Stream.
+// Lock order: connection.mutex, then that of a rawio.Stream or of the straggler.Monitor.
 package nbdclient
 
 import (
@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 )
 
 // StripeUnit is the number of consecutive bytes on one server. It is part of the disk's layout.
@@ -50,6 +52,7 @@ type Disk struct {
 	addresses []string
 	tlsConfig *tls.Config
 	current   atomic.Pointer[stripeSet]
+	monitor   *straggler.Monitor
 }
 
 // stripeSet is immutable once a Disk refers to it.
@@ -69,7 +72,7 @@ func Connect(addresses []string, tlsConfig *tls.Config) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{addresses: addresses, tlsConfig: tlsConfig}
+	d := &Disk{addresses: addresses, tlsConfig: tlsConfig, monitor: straggler.NewMonitor(len(addresses), StripeUnit)}
 	d.current.Store(set)
 	return d, nil
 }
@@ -144,6 +147,9 @@ func (s *stripeSet) getRowBytes() int64 { return StripeUnit * int64(len(s.stripe
 // CountStripes returns the number of servers.
 func (d *Disk) CountStripes() int { return len(d.addresses) }
 
+// GetMonitor returns the latencies of ReadAt and WriteAt for each stripe.
+func (d *Disk) GetMonitor() *straggler.Monitor { return d.monitor }
+
 // ListExports returns the description of each stripe's export, except for servers that give none.
 func (d *Disk) ListExports() (exports []ExportDescription) {
 	for _, stripe := range d.current.Load().stripes {
@@ -156,7 +162,7 @@ func (d *Disk) ListExports() (exports []ExportDescription) {
 
 // ReadAt fills buffer from offset. A read past the end of the disk returns io.ErrUnexpectedEOF.
 func (d *Disk) ReadAt(buffer []byte, offset int64) error {
-	return d.current.Load().transfer(commandRead, buffer, offset)
+	return d.current.Load().transfer(commandRead, buffer, offset, d.monitor)
 }
 
 // WriteAt durably writes buffer at offset. It fails if the session of any stripe has ended. After any error but
@@ -165,21 +171,25 @@ func (d *Disk) WriteAt(buffer []byte, offset int64) error {
 	if err := d.CheckConnections(); err != nil {
 		return err
 	}
-	return d.current.Load().transfer(commandDurableWrite, buffer, offset)
+	return d.current.Load().transfer(commandDurableWrite, buffer, offset, d.monitor)
 }
 
-func (s *stripeSet) transfer(command uint32, buffer []byte, offset int64) (err error) {
+func (s *stripeSet) transfer(command uint32, buffer []byte, offset int64, monitor *straggler.Monitor) (err error) {
 	if offset < 0 || offset > s.getSize()-int64(len(buffer)) {
 		return io.ErrUnexpectedEOF
 	}
-	requests := make([]*request, 0, 8)
+	requests, kind := make([]*request, 0, 8), straggler.Write
+	if command == commandRead {
+		kind = straggler.Read
+	}
 	for stripeCount := int64(len(s.stripes)); len(buffer) > 0; {
 		unit, unitOffset := offset/StripeUnit, offset%StripeUnit
 		row, length := unit/stripeCount, min(int64(len(buffer)), StripeUnit-unitOffset)
 		if s.labelRow != 0 && row >= s.labelRow {
 			row++
 		}
-		requests = append(requests, s.stripes[unit%stripeCount].sendRequest(command, buffer[:length], row*StripeUnit+unitOffset))
+		index := int(unit % stripeCount)
+		requests = append(requests, s.stripes[index].sendMeasuredRequest(command, buffer[:length], row*StripeUnit+unitOffset, monitor.StartRequest(index, kind)))
 		buffer, offset = buffer[length:], offset+length
 	}
 	for _, r := range requests {

@@ -65,7 +65,7 @@ func (c *connection) failExpiredReads() {
 	for cookie, r := range c.pending {
 		if r.command == commandRead && c.tickCount-r.startTick >= readTimeoutTicks {
 			delete(c.pending, cookie)
-			r.result <- fmt.Errorf("NBD server %s: %w", c.address, errReadTimeout)
+			r.finish(fmt.Errorf("NBD server %s: %w", c.address, errReadTimeout))
 		}
 	}
 }

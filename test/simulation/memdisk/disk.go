@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -42,6 +43,8 @@ type Plan struct {
 type Disk struct {
 	// OnWrite, if set, is called when a write reaches the medium.
 	OnWrite func(incarnation, firstBlock, blockCount uint64)
+	// Stripes, if set, is the result of each writer's GetStripeMonitor. The disk reports no request to it.
+	Stripes *straggler.Monitor
 
 	mutex          sync.Mutex
 	blocks         map[uint64]*[disk.BlockSize]byte
@@ -223,3 +226,5 @@ func (w *writer) Write(offset int64, segments [][]byte) (err error) {
 }
 
 func (w *writer) Close() error { return w.port.Disk.revokeAccess(context.Background(), w.incarnation) }
+
+func (w *writer) GetStripeMonitor() *straggler.Monitor { return w.port.Disk.Stripes }

@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -68,5 +69,32 @@ func TestOverwrittenBlockFailsTheChecksum(t *testing.T) {
 		require.NoError(t, member.Writer.Write(int64(chunks[0].Runs[0].GetEnd()-1)*disk.BlockSize, [][]byte{{1}}))
 		_, err = chunkio.Read(v.Disk, chunks)
 		require.ErrorIs(t, err, chunkio.ErrChecksum)
+	})
+}
+
+func TestSmallWritePassesStalledGroupsOnARemoteDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		v.Disk.Stripes = straggler.NewMonitor(1, meta.ChunkSize)
+		v.Disk.Stripes.StartRequest(0, straggler.Write).Finish()
+		var latency atomic.Int64
+		member := v.Join(v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Latency: time.Duration(latency.Load())} }))
+		writer := chunkio.NewWriter(member, alloc.NewAllocator(member, v.Volume))
+		writeChunk := func() {
+			_, err := writer.Write(t.Context(), [][]byte{{1}})
+			assert.NoError(t, err)
+		}
+		writeChunk()
+		latency.Store(int64(time.Second))
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		for range 2 {
+			stalled.Go(writeChunk)
+			synctest.Wait()
+		}
+		latency.Store(0)
+		start := time.Now()
+		writeChunk()
+		require.Equal(t, v.Disk.Stripes.GetWriteThreshold(), time.Since(start))
 	})
 }

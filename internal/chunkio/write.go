@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/membership"
@@ -23,10 +24,12 @@ import (
 )
 
 const (
-	// Writes of up to groupLimitBytes wait for the group in flight and then go out together.
+	// Writes of up to groupLimitBytes wait for a group in flight and then go out together.
 	groupLimitBytes  = 256 << 10
 	maxRequestBlocks = 512
 	writeConcurrency = 8
+	// remoteGroupCount groups can be in flight to NBD servers, where a write lasts a round trip. A local disk has one.
+	remoteGroupCount = 2
 )
 
 // piece is the bytes for one run.
@@ -48,17 +51,24 @@ type group struct {
 type Writer struct {
 	incarnation *membership.Incarnation
 	allocator   *alloc.Allocator
+	// stripes is nil for a local disk.
+	stripes *straggler.Monitor
 	// isUnavailable is set once a request has failed throughout RetryTimeout, until CheckDisk succeeds.
 	isUnavailable atomic.Bool
 
-	mutex     sync.Mutex
-	isWriting bool
-	next      *group
+	mutex sync.Mutex
+	// idleSlotCount is the number of groups that may start. next is nil while that is positive.
+	idleSlotCount int
+	next          *group
 }
 
 // NewWriter returns a writer that allocates from allocator.
 func NewWriter(incarnation *membership.Incarnation, allocator *alloc.Allocator) *Writer {
-	return &Writer{incarnation: incarnation, allocator: allocator}
+	w := &Writer{incarnation: incarnation, allocator: allocator, stripes: incarnation.Writer.GetStripeMonitor(), idleSlotCount: 1}
+	if w.stripes != nil {
+		w.idleSlotCount = remoteGroupCount
+	}
+	return w
 }
 
 // Write stores each element of contents, of 1 to meta.ChunkSize bytes, as a chunk. On success the
@@ -110,11 +120,10 @@ func (w *Writer) WriteReserved(ctx context.Context, reservation *alloc.Reservati
 
 func (w *Writer) writeInGroup(pieces []piece) error {
 	w.mutex.Lock()
-	if !w.isWriting {
-		w.isWriting = true
+	if w.idleSlotCount > 0 {
+		w.idleSlotCount--
 		w.mutex.Unlock()
-		defer w.startNextGroup()
-		return w.writePieces(pieces)
+		return w.writeInSlot(pieces)
 	}
 	if joined := w.next; joined != nil {
 		joined.pieces = append(joined.pieces, pieces...)
@@ -126,19 +135,34 @@ func (w *Writer) writeInGroup(pieces []piece) error {
 	w.next = led
 	w.mutex.Unlock()
 	<-led.start
-	led.err = w.writePieces(led.pieces)
+	led.err = w.writeInSlot(led.pieces)
 	close(led.done)
-	w.startNextGroup()
 	return led.err
+}
+
+// writeInSlot passes its slot on before the reply if the stripe is slow, because later allocations then skip that.
+func (w *Writer) writeInSlot(pieces []piece) error {
+	if w.stripes == nil {
+		defer w.startNextGroup()
+		return w.writePieces(pieces)
+	}
+	timer := time.AfterFunc(w.stripes.GetWriteThreshold(), w.startNextGroup)
+	err := w.writePieces(pieces)
+	if timer.Stop() {
+		w.startNextGroup()
+	}
+	return err
 }
 
 func (w *Writer) startNextGroup() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isWriting = w.next != nil; w.isWriting {
-		close(w.next.start)
-		w.next = nil
+	if w.next == nil {
+		w.idleSlotCount++
+		return
 	}
+	close(w.next.start)
+	w.next = nil
 }
 
 func (w *Writer) writePieces(pieces []piece) error {

@@ -15,13 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/metrics"
 )
 
-const (
-	readConcurrency = 16
-	// A link of 1 Gbit/s carries sliceBlocks in 1 ms.
-	sliceBlocks = 128 << 10 / disk.BlockSize
-	// maxSlicingTime keeps the slices of a read from adding up to a stall on a slow disk.
-	maxSlicingTime = 100 * time.Millisecond
-)
+const readConcurrency = 16
 
 // ErrChecksum reports that the disk returned other bytes than were written.
 var ErrChecksum = errors.New("checksum mismatch")
@@ -48,9 +42,7 @@ func CopyToContents(data []byte) Contents {
 func (c Contents) Release() { PutBuffer(c.buffer) }
 
 // Read reads and verifies chunks, with one disk request for each sequence of adjacent blocks.
-func Read(device Disk, chunks []meta.Chunk) (Contents, error) { return readChunks(device, chunks, nil) }
-
-func readChunks(device Disk, chunks []meta.Chunk, isNeeded func() bool) (Contents, error) {
+func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	var requests []meta.Run
 	var blockCount uint64
 	order := sortByBlock(chunks)
@@ -66,7 +58,7 @@ func readChunks(device Disk, chunks []meta.Chunk, isNeeded func() bool) (Content
 	}
 	contents := Contents{Data: make([][]byte, len(chunks)), buffer: GetBuffer(int(blockCount) * disk.BlockSize)}
 	hook.Pause(hook.BeforeDiskRead)
-	err := readSlices(device, requests, contents.buffer, isNeeded)
+	err := readRuns(device, requests, contents.buffer)
 	remaining := contents.buffer
 	for position := 0; position < len(order) && err == nil; position++ {
 		index := order[position]
@@ -96,24 +88,6 @@ func sortByBlock(chunks []meta.Chunk) []int {
 		return slices.CompareFunc(chunks[x].Runs, chunks[y].Runs, func(x, y meta.Run) int { return cmp.Compare(x.Block, y.Block) })
 	})
 	return order
-}
-
-// readSlices reads one slice at a time while isNeeded, which may be nil, reports false. It then reads the rest at once.
-func readSlices(device Disk, runs []meta.Run, buffer []byte, isNeeded func() bool) error {
-	if isNeeded == nil {
-		return readRuns(device, runs, buffer)
-	}
-	for start := time.Now(); len(runs) > 0 && !isNeeded() && time.Since(start) < maxSlicingTime; {
-		blockCount := min(runs[0].Count, sliceBlocks)
-		if err := readBlocks(device, runs[0].Block, buffer[:blockCount*disk.BlockSize]); err != nil {
-			return err
-		}
-		buffer, runs[0] = buffer[blockCount*disk.BlockSize:], meta.Run{Block: runs[0].Block + blockCount, Count: runs[0].Count - blockCount}
-		if runs[0].Count == 0 {
-			runs = runs[1:]
-		}
-	}
-	return readRuns(device, runs, buffer)
 }
 
 func readRuns(device Disk, runs []meta.Run, buffer []byte) error {

@@ -53,12 +53,9 @@ func retryRequest(ctx, lifetime context.Context, request func() error) error {
 }
 
 // ReadWithRetry is Read that outlasts disk errors for RetryTimeout, unless ctx or lifetime ends.
-//
-// isNeeded is nil, except for a readahead. Until it reports true, only one small request is in flight, so that the replies to other
-// requests do not queue behind the data in the network.
-func ReadWithRetry(ctx, lifetime context.Context, device Disk, chunks []meta.Chunk, isNeeded func() bool) (contents Contents, err error) {
+func ReadWithRetry(ctx, lifetime context.Context, device Disk, chunks []meta.Chunk) (contents Contents, err error) {
 	err = retryRequest(ctx, lifetime, func() (err error) {
-		contents, err = readChunks(device, chunks, isNeeded)
+		contents, err = Read(device, chunks)
 		return err
 	})
 	return contents, err

@@ -10,7 +10,6 @@ package chunkcache
 import (
 	"container/list"
 	"sync"
-	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -49,8 +48,6 @@ type Segment struct {
 	contents chunkio.Contents
 	err      error
 
-	isAwaited atomic.Bool
-
 	// Guarded by Cache.mutex. references counts readers, the loader, and cached chunks.
 	references int
 	byteCount  int64
@@ -79,12 +76,6 @@ func (s *Segment) AcquireLast() Chunk {
 
 // IsReady reports whether the load has ended.
 func (s *Segment) IsReady() bool { return wait.IsClosed(s.ready) }
-
-// MarkAwaited precedes a wait for this segment and others.
-func (s *Segment) MarkAwaited() { s.isAwaited.Store(true) }
-
-// IsAwaited reports whether a reader needs the segment.
-func (s *Segment) IsAwaited() bool { return s.isAwaited.Load() }
 
 // WaitForLoad returns the error of the load.
 func (s *Segment) WaitForLoad() error {

@@ -53,9 +53,6 @@ func (r *Reader) ReadCachedAndUnlock(ctx context.Context, request Request, offse
 	if !c.isReused && request.Stream.sequentialBytes.Load() >= maxReadahead && size > uint64(r.config.Chunks.LimitBytes) && countHandles() == 1 {
 		c.consumedOffset = offset + uint64(len(destination))
 	}
-	for _, source := range c.sources {
-		source.Segment.MarkAwaited()
-	}
 	c.startLoads()
 	if err != nil {
 		return 0, err
@@ -137,17 +134,12 @@ func (c *cachedRead) addToLoad(index uint64, chunk meta.Chunk) *chunkcache.Segme
 // startLoads releases the inode's mutex. Each load takes its own hold while the lock is still held.
 func (c *cachedRead) startLoads() {
 	r, number := c.reader, c.File.inode.GetNumber()
-	isSlow := len(c.loads) > 0 && c.Stream.noteLoad(r.incarnation.Now())
 	for _, load := range c.loads {
-		var isNeeded func() bool
-		if isSlow {
-			isNeeded = load.IsAwaited
-		}
 		r.config.Chunks.Insert(&c.File.chunks, load)
 		hold := r.config.Horizon.Acquire()
 		go func() {
 			defer r.config.Horizon.Release(hold)
-			contents, err := r.readChunks(r.incarnation.Lifetime, number, load.Chunks, isNeeded)
+			contents, err := r.ReadChunks(r.incarnation.Lifetime, number, load.Chunks)
 			r.config.Chunks.FinishLoad(load, contents, err)
 		}()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
@@ -13,8 +12,6 @@ import (
 // Stream detects the sequential reads through one handle. It is safe for concurrent use.
 type Stream struct {
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
-	// loadedAt is the time at which the stream last started a load.
-	loadedAt atomic.Int64
 	// isStreaming means that the stream counts in Streams.
 	isStreaming atomic.Bool
 	// isRepeated means that the file was in Streams.finished when this stream read offset 0.
@@ -31,16 +28,7 @@ type Streams struct {
 // End follows the last read of stream.
 func (streams *Streams) End(stream *Stream) { streams.setStreaming(stream, false) }
 
-const (
-	maxReadahead = 8 << 20
-	// A stream is slow if it takes minSlowSegmentTime for a segment, which is 200 MB/s.
-	minSlowSegmentTime = 5 * time.Millisecond
-)
-
-// noteLoad reports whether the stream is slow, so that its readahead has time to arrive in slices.
-func (stream *Stream) noteLoad(now time.Duration) (isSlow bool) {
-	return now-time.Duration(stream.loadedAt.Swap(int64(now))) >= minSlowSegmentTime && stream.sequentialBytes.Load() > segmentBytes
-}
+const maxReadahead = 8 << 20
 
 // isReadaheadLate reports whether the planned range was read ahead, but has not arrived yet.
 func (c *cachedRead) isReadaheadLate() bool {

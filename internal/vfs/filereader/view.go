@@ -55,14 +55,9 @@ func copyChunk(destination []byte, offset uint64, data []byte, index uint64) {
 // ReadChunks reads chunks of the inode number. The caller holds the horizon or the exclusive lock. A fence does
 // not stop reads, so the blocks are known not to have been reused only if the incarnation is still valid.
 func (r *Reader) ReadChunks(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error) {
-	return r.readChunks(ctx, number, chunks, nil)
-}
-
-// readChunks passes isNeeded to chunkio.ReadWithRetry.
-func (r *Reader) readChunks(ctx context.Context, number uint64, chunks []meta.Chunk, isNeeded func() bool) (chunkio.Contents, error) {
 	start := r.incarnation.Now()
 	r.incarnation.DiskOutage.BeginRequest(start)
-	contents, readErr := chunkio.ReadWithRetry(ctx, r.incarnation.Lifetime, r.config.Disk, chunks, isNeeded)
+	contents, readErr := chunkio.ReadWithRetry(ctx, r.incarnation.Lifetime, r.config.Disk, chunks)
 	r.incarnation.DiskOutage.EndRequest(start, r.incarnation.Now(), false) // A failing read is repeated for longer than outage.StallTimeout.
 	if err := r.incarnation.WaitUntilValid(ctx); err != nil {
 		contents.Release()

@@ -24,6 +24,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The mount point is reserved before anything can fail, and has its own configuration file](decisions/mount-point-before-the-store.md)
 - [Mutual TLS for the NBD server](decisions/nbd-mutual-tls.md)
 - [The NBD server does its own I/O](decisions/nbd-server.md)
+- [Large reads beside publishing, and slow disk servers](decisions/slow-stripes.md)
 - [A commit on a network](decisions/network-commit.md)
 - [One process for each test](decisions/one-process-for-each-test.md)
 - [The hand-written gRPC](decisions/own-grpc.md)

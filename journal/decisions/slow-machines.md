@@ -14,7 +14,7 @@ A leader that ran for 50 ms in each 250 ms kept its role, because no pause reach
 | Each replica measures its own missed ticks and log waits, and followers report whether they are fit | Chosen, with the transfer of a planned stop |
 
 Only gaps of 50 ms count. The leader needs a surplus of five windows of 400 ms in which they take a third, and the successor five consecutive ones with under a tenth.
-So one long pause moves nothing, and neither does a machine that is slow for all replicas. A demoted replica is no successor for two minutes, in case the role itself is the cause.
+So one long pause moves nothing, and neither does a machine that is slow for all replicas. A demoted replica is no successor for 8 s, which [doubles up to two minutes](slow-stripes.md) in case the role itself is the cause.
 
 | Run, on four cores | Result |
 |---|---|

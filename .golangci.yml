@@ -46,6 +46,13 @@ linters:
               desc: vfs reaches the kernel only through its Kernel interface
             - pkg: github.com/leasefs/leasefs/internal/migrate
               desc: vfs handles only the current format
+        calls:
+          files: ["**/internal/vfs/*.go", "!$test"]
+          deny:
+            - pkg: github.com/leasefs/leasefs/internal/sqlitewal
+              desc: file formats belong to packages completeness and kernelcopy
+            - pkg: github.com/hanwen/go-fuse
+              desc: FUSE belongs to package fusefs
         # The layers of vfs, lowest first. Each imports only what it lists.
         vfs-acl:
           files: ["**/internal/vfs/acl/*.go", "!$test"]
@@ -53,6 +60,59 @@ linters:
           allow:
             - $gostd
             - github.com/leasefs/leasefs/internal/meta$
+        vfs-chunkcache:
+          files: ["**/internal/vfs/chunkcache/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/metrics$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-holes:
+          files: ["**/internal/vfs/holes/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/quota$
+        vfs-pageset:
+          files: ["**/internal/vfs/pageset/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-reclaim:
+          files: ["**/internal/vfs/reclaim/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - golang.org/x/sync/errgroup$
+        vfs-retention:
+          files: ["**/internal/vfs/retention/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-writeback:
+          files: ["**/internal/vfs/writeback/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/disk$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/chunkcache$
+            - github.com/leasefs/leasefs/internal/wait$
         vfs-dirpage:
           files: ["**/internal/vfs/dirpage/*.go", "!$test"]
           list-mode: strict

@@ -2,6 +2,8 @@
 //
 // No read or write passes through the page cache, so a read returns what any node last wrote.
 // Writes through a Device are not fenced: members of a volume write through package fence.
+//
+// Lock order: ioMutex.countMutex, Device.ioMutex, then Device.writeMutex or the locks of the operation of RunAsIO.
 package disk
 
 import (

@@ -19,10 +19,6 @@
 // Server.suspensionStep, and no request waits for either. A request takes mappedFile.checking after 1, so its holder waits for the
 // replies to other requests only with a timeout.
 //
-// Three mutexes are held across requests of this process's own calls, so they precede all of those for such a request:
-// operations.followingRename, then Server.suspensionStep; and mappedFile.checking, whose holder waits for another caller's reply only
-// with a timeout.
-//
 // Each subpackage states its own order. A system call on this process's own mount starts again at 1, so it runs on an isolated thread.
 // If it takes the kernel's lock of a file or directory, it goes through package childcall, so that a killed node can exit.
 //

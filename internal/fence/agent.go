@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -59,10 +58,9 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	if err != nil {
 		return nil, err
 	}
-	hostname, hostnameErr := os.Hostname()
-	bootID, bootErr := readBootID()
-	if err := errors.Join(hostnameErr, bootErr); err != nil {
-		return nil, fmt.Errorf("identify this host: %w", err)
+	hostname, bootID, err := identifyHost()
+	if err != nil {
+		return nil, err
 	}
 	digest := sha256.Sum256(append(volume[:], config.NodeName...))
 	return &agentMethod{

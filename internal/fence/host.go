@@ -91,3 +91,12 @@ func retryWhileClaimed(ctx context.Context, claim func() error) error {
 		}
 	}
 }
+
+func identifyHost() (hostname, bootID string, err error) {
+	hostname, hostnameErr := os.Hostname()
+	bootID, bootErr := readBootID()
+	if err := errors.Join(hostnameErr, bootErr); err != nil {
+		return "", "", fmt.Errorf("identify this host: %w", err)
+	}
+	return hostname, bootID, nil
+}

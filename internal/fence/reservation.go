@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,10 +76,9 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 	if err != nil {
 		return nil, err
 	}
-	hostname, hostnameErr := os.Hostname()
-	bootID, bootErr := readBootID()
-	if err := errors.Join(hostnameErr, bootErr); err != nil {
-		return nil, fmt.Errorf("identify this host: %w", err)
+	hostname, bootID, err := identifyHost()
+	if err != nil {
+		return nil, err
 	}
 	return &reservationMethod{
 		device:    device,

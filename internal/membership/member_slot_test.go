@@ -95,7 +95,7 @@ func TestReloadNeedsNoFreeSlot(t *testing.T) {
 }
 
 func TestConcurrentJoinsDoNotShareASlot(t *testing.T) {
-	for name, joinRival := range map[string]func(*testing.T, *memvolume.Volume) *membership.Incarnation{
+	for name, joinCompetingNode := range map[string]func(*testing.T, *memvolume.Volume) *membership.Incarnation{
 		"member": func(_ *testing.T, v *memvolume.Volume) *membership.Incarnation { return v.Join(newRemoteConfig(v)) }, "fenced writer": addRetainer,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestConcurrentJoinsDoNotShareASlot(t *testing.T) {
 				config := v.NewConfig(nil, nil)
 				config.Fence = remoteFence{&memdisk.Port{Disk: v.Disk, OnAttach: func(id uint64) {
 					putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(id+v.CountSlots()-1, meta.FormatVersion), 0)
-					require.Equal(t, id+v.CountSlots(), joinRival(t, v).ID)
+					require.Equal(t, id+v.CountSlots(), joinCompetingNode(t, v).ID)
 				}}}
 				_, err := membership.Join(t.Context(), config, v.Volume)
 				require.ErrorIs(t, err, membership.ErrNoMemberSlot)

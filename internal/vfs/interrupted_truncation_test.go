@@ -19,19 +19,24 @@ type lateCancellation struct{ context.Context }
 
 func (lateCancellation) Done() <-chan struct{} { return nil }
 
+// startCancellingNode returns a context that the node's next request to the store cancels once cancelsAtRequest is set.
+func startCancellingNode(t *testing.T, v *memvolume.Volume) (_ context.Context, _ *vfs.FileSystem, cancelsAtRequest *atomic.Bool) {
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	cancelsAtRequest = new(atomic.Bool)
+	return ctx, startNode(t, v, func() memstore.Delivery {
+		if cancelsAtRequest.Load() {
+			cancel()
+		}
+		return memstore.Delivery{ReplyDelay: time.Millisecond}
+	}), cancelsAtRequest
+}
+
 func TestTruncationThatIsInterruptedAsItStopsWaitingForAppenders(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		var cancelsAtRequest atomic.Bool
-		truncator := startNode(t, v, func() memstore.Delivery {
-			if cancelsAtRequest.Load() {
-				cancel()
-			}
-			return memstore.Delivery{ReplyDelay: time.Millisecond}
-		})
+		ctx, truncator, cancelsAtRequest := startCancellingNode(t, v)
 		_, inode := bufferSharedAppend(t, v, truncator, startNode(t, v, nil))
 		handle, err := truncator.Open(t.Context(), inode, vfs.OpenOptions{IsWritable: true})
 		require.NoError(t, err)

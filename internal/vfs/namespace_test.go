@@ -67,7 +67,7 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 }
 
 // The kernel may never repeat the change, so a reservation must not block other nodes.
-func TestUnusedReservationDoesNotBlockARival(t *testing.T) {
+func TestUnusedReservationDoesNotBlockACompetingNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx, name := memvolume.Format(t, 4), t.Context(), vfs.Name{Parent: meta.RootInode, Name: "file"}
 		holder, partition := startPartitionableNode(t, v)

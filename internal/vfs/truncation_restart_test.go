@@ -139,15 +139,7 @@ func TestRestartedTruncationRemovesOnlyEarlierAppends(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				v := memvolume.Format(t, 8)
-				ctx, cancel := context.WithCancel(t.Context())
-				defer cancel()
-				var cancelsAtRequest atomic.Bool
-				truncator := startNode(t, v, func() memstore.Delivery {
-					if cancelsAtRequest.Load() {
-						cancel()
-					}
-					return memstore.Delivery{ReplyDelay: time.Millisecond}
-				})
+				ctx, truncator, cancelsAtRequest := startCancellingNode(t, v)
 				handle, inode := createLog(t, truncator)
 				appender := openAndAppend(t, startNode(t, v, nil), inode, "buffered")
 				defer handle.StartTruncationWait()()

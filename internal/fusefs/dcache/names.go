@@ -67,9 +67,9 @@ func (c *Cache) expireName(g *grant, name grantedName) {
 	g.isWithdrawing, g.isWithdrawn = false, isForgotten || (isFound && !g.isRenamed && !g.mayBeReplaced)
 }
 
-// ForbidCaching refuses timeouts for entry, which has an inode number, until the first call of the result. Meanwhile a
+// SuspendCaching refuses timeouts for entry, which has an inode number, until the first call of the result. Meanwhile a
 // lookup may replace its dentry with one of another node id.
-func (c *Cache) ForbidCaching(entry nodeid.Entry) (resume func()) {
+func (c *Cache) SuspendCaching(entry nodeid.Entry) (resume func()) {
 	resume = c.grants.suspendGrants(entry)
 	c.grants.mutex.Lock()
 	defer c.grants.mutex.Unlock()

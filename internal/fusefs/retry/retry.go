@@ -111,7 +111,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 func (t *Table) expectRetry(c Change, isStalled bool) {
 	thread, allowVictim := c.Header.Pid, func() {}
 	if c.Remove != nil {
-		allowVictim = t.Cache.ForbidCaching(nodeid.Entry(c.Scope.Target))
+		allowVictim = t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Target))
 	}
 	p := &Pending{opcode: c.Header.Opcode, scope: c.Scope, remove: c.Remove, allowCaching: func() {}}
 	if p.state.Store(mayRepeat); isStalled {

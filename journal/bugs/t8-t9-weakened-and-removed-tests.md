@@ -6,7 +6,7 @@
 |---|---|
 | The dead node's lookups avoid a children lock | Kept, since edits are documented to wait for that lock. `TestCreatesAndReadsDoNotWaitForDeadChildrenLock` covers the other case |
 | The recorder ignores errors of its directory | Each client's open of it is recorded, so that an error needs a fault |
-| A rival's head start fell to 10 ms | Kept, since a reservation expires by design. `TestUnusedReservationDoesNotBlockARival` covers the late retry |
+| A rival's head start fell to 10 ms | Kept, since a reservation expires by design. `TestUnusedReservationDoesNotBlockACompetingNode` covers the late retry |
 | Fewer concurrent frame calls | Restored |
 | `fsx -c` was dropped | Not restored: it drops the caches of the whole machine |
 | The simulation removes all files before it looks for leftover keys | Unchanged. Half of the seeds with a large volume remove nothing |

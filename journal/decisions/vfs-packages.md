@@ -36,12 +36,15 @@ With all subpackages, the tree grew from 18,155 to 21,201 lines, mostly for inte
 
 ## What remains
 
-- `vfs` still has the kernel's concepts where they order a call: split writes, the fill and writeback of pages, and lost locks. It names
-  package `sqlitewal` in three files.
+- `vfs` still has the kernel's concepts where they order a call: split writes, the fill and writeback of pages, and lost locks. 39 of its 59 files
+  mention the kernel. Those calls are sequences over handles, locks and buffers, so a move would export the fields of `Handle` and `inode`.
+  `kernelcopy.Table` has taken the 16 methods that only forwarded, and the limit on readahead. Only `kernelcopy` and `completeness` know SQLite's files.
 - `txn.Revision` is what commits return. `metacache`, `meta.Inode` and `kv` keep `int64`, and compare revisions of different inodes: a children lock
   with its children, and a hold with a lease. `advanceClockPastEntries` adds a margin to a revision. Shards must keep those valid.
 - Package `reclaim` rewrites and deletes orphans without `txn`, and `metacache` commits the keys of shared locks itself.
 - The system calls of `fusefs` on its own mount have no package yet.
+
+A search for nested lock calls within each package found omissions in six stated orders, and no cycle. It follows neither interfaces nor callbacks.
 
 ## Wrong guess
 

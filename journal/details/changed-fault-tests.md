@@ -17,19 +17,20 @@ The verdicts are: *same* (at least as strict), *required* (by a documented chang
 | a33e49a6, 9ffb58bb, dde8cfa5 | The checker permits `EIO` from a read, and one more byte in a `stat`, after a failed writer | Required for outputs. **Weaker** for logs: any failed append excused all later reads of that log on every node, although a shared log must stay readable. **Restored** for writers that start after the appending node has changed twice |
 | a33e49a6, 2c86c6f4 | The audit accepts an unreadable file before it reads. A snapshot's audit omits such a file | Required. The audit then checks all content; the snapshot's audit cannot |
 | 710daab8 | `TestOneOfTwoEqualRenamesSucceeds` disables the rename broadcast and the restart of lookups | **Weaker** for a file, FIFO and socket, which need no hook. **Restored.** Required for the directory, whose rename would wait for the blocked lookup |
-| 710daab8 | `TestDirectoryThatIsMovedTwiceDuringARemovalStaysUsable` has the same hook | Required for the same reason, but it no longer tests the shipped configuration |
+| 710daab8 | `TestDirectoryThatIsMovedTwiceDuringARemovalStaysUsable` has the same hook | Required for the same reason, but it no longer tests the shipped configuration. Without the hook, it and the directory case above end with `EIO`, because each blocks a lookup until the rename that waits for it has returned |
 | 005f1dc6 | `TestOnlyLockConflictsWaitForDeadNode` expects the read of a dead writer's log to wait, and then fail | Required. It withdraws FT-9 below |
 | bed88908, 6d933ae0 | `TestChangeAfterFailedPublication` ends its disk error, and expects retained writes. It dropped a second truncation | Required. That assertion still holds, and is back |
 | The same | `TestSQLiteCommitSurvivesAFailedWriteOfItsIndex` ends its disk error after 12 s | Required, since the commit now waits. It must now succeed |
 | 0e9c8bcf | `TestStalledRingAppendStaysWhole` uses `write`, as `TestStalledAppendStaysWhole`. The killed prober submits an overwrite in place of an append | Required: those appends are refused. The second is no longer an expected failure |
 | 0e9c8bcf | The tests of stalled appends evict the buffer after its admission | Same. They now assert that they reach their scenario |
-| da3d5223 | The workload repeats a refused io_uring append with `write` | Required. Nothing bounds the refusals, so the history would pass if every such append were refused |
+| da3d5223 | The workload repeats a refused io_uring append with `write` | Required. The history passed even if every such append was refused. **Restored:** 50 refusals now need an accepted append. One run had 54 and 184 |
 | 3760d84c, 40eac1a7, e1ab3a55 | Locks are taken in worker processes, and a holder may be killed at a fault | Required. The excuse of `EIO` for any change by a former holder is gone |
 | 161fa042 | `TestHiddenCallersUnderRandomFaults` runs its clients inside the container | Required: hidden callers are refused, which it asserts |
-| a2d6ef3a | The test of a late retry runs on etcd, keeps its file in use, and has no early return | Same. The old one could not show E33. It no longer runs on the bundled store |
+| a2d6ef3a | The test of a late retry runs on etcd, keeps its file in use, and has no early return | Same. The old one could not show E33. **Restored** for the bundled store: it runs on both |
 | d924efca | `TestLateReturnOfAnAttributeChangeKeepsARemoteAppend` detects the commit with `AT_STATX_DONT_SYNC` | Same. Only its trigger changed |
 | 4aa9e90f | A new test polls the kernel's cached size | Same. Only its setup changed, and b0b4955 lacks the test |
 | 595fd08f, a052c88e, d772b971 | No tolerated error patterns; a strict takeover on etcd; scenarios that must be reached | Same or stricter |
+| 9f2b7ed0 | `TestWriteSurvivesTheResumeOfAMachineImage` lets the resumed replica reach the leader, and waited 3 s for a wrong value in place of 30 s | The old scenario is now an assumption, with a test of its own. The 30 s are **restored** |
 | 4b6833a1 | The simulation accepts a write of the probe block | Required. It is one block that nobody reads, and the check of P4 precedes it |
 | ced2fcae, 3b252490 | The simulation accepts an incomplete file and compares its data. A fault beyond the end is a read without data | Required. A mark still needs a fault of a writer |
 | 621d5c9e, cedd4a1a | More invariants and classes of leftover keys | Stricter |
@@ -65,7 +66,7 @@ The assumption that a fence works is weaker, which strengthens P4. E11 still ref
 |---|---|
 | The checker's exemptions for unfinished outputs | Commit messages, and paragraphs in [the promise check](../promise-check-0.6.md) |
 | The short grace in the tests | One line there |
-| Format 4, without a rolling upgrade | Its fields are in several decisions; no file weighs the new version |
+| Format 4, without a rolling upgrade | [Written since](../decisions/format-4.md) |
 | Packages `kvproto` and `volume` | Commit messages |
 
 The files on mixed versions, the mount point, NBD's TLS and disk outages have options, but record no failed attempt.

@@ -13,6 +13,8 @@ just before its removal, with its successors. The 33 tests that restore coverage
 | Other assertion | 11 | It was an expected failure. Its successor is strict, but asserts another property |
 | Weaker | 10 | The product or its tests guarantee less than before |
 
+The table at the end has the verdicts of this first review. [A second pass](#the-weaker-and-other-assertions) has since changed those of the last two kinds.
+
 ### Findings
 
 No restored test showed lost data or a wrong answer. It left two cases:
@@ -144,6 +146,47 @@ No restored test showed lost data or a wrong answer. It left two cases:
 | TestHiddenBystanderWritesAfterALostLockIsClosed | 161fa042 | Hidden callers cannot open, lock or write: TestCallsFromOutsideTheContainerHaveNoEffect | Subject removed |
 | TestRestoreMarksAnOutputOfAHiddenCallersChild | 161fa042 | As above | Subject removed |
 | TestReadmeNamesEachTestOfAKnownBug | eec1337c | TestKnownIssuesNameEachTestOfAKnownBug | As strict |
+
+## The weaker and other assertions
+
+A model that had written none of these tests extended them, and nobody has checked its changes yet. Each mutation was applied by itself, and failed each test of its row.
+*Withdrawn* means that the product no longer has the old property, by the named decision, so no test of it can pass. The successor then fixes today's behavior in the old scenario.
+
+| Test of b0b4955 | Now | Mutation | Result |
+|---|---|---|---|
+| TestSettingsOfReleasedVersionsAreAccepted | TestSettingsOfReleasedVersionsAreAcceptedOrRetired checks every setting of 0.5.0, not two. It found that the changelog did not name `secret-file` | A renamed flag | [Withdrawn](../decisions/mixed-versions.md) for three settings; stricter for the others |
+| TestDeadlockedWritebackEndsWithoutAFence | Its successor has the old case of 100 s again, in which the store must now be saved. After the fence it requires the mark | The drop ends after five probes | Withdrawn (E9). The old test required the loss of the store |
+| TestOrphanOfALockHolderChangesNothing, TestOrphanOfALockHolderOfAKilledNodeChangesNothing, TestOrphanedSessionLeaderUnderASubreaperChangesNothing | TestOnlyOrphansWithALostLockChangeNothing has five kinds of orphans under a subreaper, after a fence, a crash and a stop. A killed holder starts no later orphan | No holder is killed | As strict with the descriptor; [withdrawn](../decisions/kill-lock-holders.md) without it, with a control on a local file system |
+| TestSQLiteConnectionOutlivesAnotherLostLock | Unchanged | No descendant is killed | Withdrawn for a holder's descendant, by the same decision |
+| TestCloseDeletesTheOpenWriterKeyFromAFullStore | Its successor also requires the content, and no mark. It found that another node's read of an unfinished output fails on a full store | The release marks the file | **Still weaker**, and now an expected failure of E40 |
+| TestWritableDescriptorReportsALossInAFence, and the same after later writes | TestLaterWritesHideNoLossOfANewFile has the old scenario with `O_RDWR`: the first `fsync`, each read-only one, `rename` and `read` fail | No report; each `fsync` is allowed | [Withdrawn](../decisions/unreported-losses.md) for the second writable `fsync`, with a control on ext4 |
+| TestCleanStopMarksNoSQLiteFile | Its successor requires exactly the six files that the open transactions have changed | An unlock finishes nothing | [Withdrawn](../decisions/unfinished-outputs.md) for those six |
+| TestUnmountSucceedsDuringTheRingProbeOfAnUnclonableMount | The same test, as an expected failure of E42 | The probe clones the mount anyway | As strict |
+| TestCleanStopMarksNoCompleteFile | Its successor has the remote rewrite again, which must leave no mark | A truncation keeps other nodes' entries; no read limit | Stricter as a test; the property is withdrawn for five files |
+| TestMarkerIsNotCreatedAfterOutputIsLostInAFence | Unchanged | No read limit | Stricter as a test |
+| TestFlockUnlockReportsTheLossOfAnInheritingProcess | Unchanged | Each unlock fails | Stricter as a test |
+| The six tests of 6db8eb07 | Unchanged | A revoked incarnation keeps no area. Each then reads a damaged file | Stricter as tests |
+| TestKnownBugNodeWithoutStampCheckRejoinsAnotherStoreCopy | Unchanged | The recovery is not refused | Stricter as a test, with `--assume-fenced` as the remaining case |
+
+The tests of the last five rows were expected failures, which never required their property. Their successors require a protection against its effect:
+the marker is still created and the fence still misses, but no partial or damaged file is read.
+
+The first draft of TestLaterWritesHideNoLossOfANewFile did not wait for the rejoined node's mark, as the old test had, and failed 8 of 60 runs. Beside that commit the append became a
+shared one, whose `fsync` succeeds and leaves the report to the next one through another descriptor. That is the rule for shared logs, although this file is none.
+
+### Later removals
+
+| Test | Commit | Replacement or reason |
+|---|---|---|
+| TestSendersRetireWhenReadsSlowDown | 31c6ae37 | TestSendersRetireWhenTheirLimitFalls has the same retirement. Latency no longer lowers the limit |
+| TestLaneCountFallsWithTheCommitLatency | 31c6ae37 | The rule is gone, and TestLatencyDoesNotLimitTheRequestsInFlight requires its absence |
+| TestUnusedReservationDoesNotBlockARival | | Only renamed, to TestUnusedReservationDoesNotBlockACompetingNode |
+
+No other test function of b0b4955 is missing at 51756d7f. Seventeen more were added after b0b4955 and removed again: seven with [the reclaim](../decisions/reclaim-after-a-fence.md),
+and ten in commits that add a successor, of which only the names were compared.
+
+c9cbe24 precedes b0b4955. It removed two unit tests with the reservation that they checked, and made TestFirstWritesUseAPreallocationThatFollowsASnapshot an intermittent
+expected failure. That bug is open (E14), so the strict form cannot pass. The test now requires its symptom in every run.
 
 ## Tests of e4d441f
 

@@ -72,5 +72,5 @@ That is too few runs to show a failure rate below 5% for a run.
 
 Two findings were left unchanged:
 
-- With 16 runs of that last test on four overloaded cores, the search for lock holders took over 5 s in four. Each of those marked a synced log, because the failed write had stopped waiting for its caller's death.
+- With 16 runs of that last test on four overloaded cores, the search for lock holders took over 5 s in four. Each of those marked a synced log, because the failed write had stopped waiting for its caller's death. That has been [fixed since](bugs/slow-search-marks-a-synced-log.md).
 - `signal_callers` sleeps for about 4 s, but took 55 to 183 s. It probably spends them in `/proc`, and its lane injects no other fault meanwhile.

@@ -187,8 +187,8 @@ Each `EIO` reached a healthy node right after the fence of another, and its log 
 
 | | Find | State |
 |---|---|---|
-| 16 | `fstat` of a marked log counts its unreadable byte. If another node then appends, a read of that size succeeds and ends one byte into the new record. The `close` still gives `EIO`. Three calls in sequence reproduce it | Listed in E48 |
-| 17 | On etcd, under overlapping faults and overload, renames waited for up to 170 s, and up to 130 s in the repetition. E33 states 90 s. The longest returned only after the faults had ended, and no result was wrong. In one dump, nine goroutines waited for a mutex in `tryFollowRename` | **Open.** The cause was not traced. The second check saw 127 s on the bundled store, whose runs had no slow call here |
+| 16 | `fstat` of a marked log counts its unreadable byte. If another node then appends, a read of that size succeeds and ends one byte into the new record. The `close` still gives `EIO`. Three calls in sequence reproduce it | [Fixed since](decisions/unfinished-outputs.md#an-append-after-the-stat) |
+| 17 | On etcd, under overlapping faults and overload, renames waited for up to 170 s, and up to 130 s in the repetition. E33 states 90 s. The longest returned only after the faults had ended, and no result was wrong. In one dump, nine goroutines waited for a mutex in `tryFollowRename` | [Traced and narrowed since](bugs/starved-dentry-move.md). The second check saw 127 s on the bundled store, whose runs had no slow call here |
 
 ## Not tested in the third check
 

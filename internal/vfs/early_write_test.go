@@ -52,3 +52,30 @@ func TestModifyTimeStartsOneDiskWriteOfABuffer(t *testing.T) {
 		})
 	}
 }
+
+func TestFlushUsesTheDiskWriteThatHasStartedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		var writeCount atomic.Int64
+		config := v.NewConfig(nil, func(request memdisk.Request) memdisk.Plan {
+			if request == memdisk.Write {
+				writeCount.Add(1)
+			}
+			return memdisk.Plan{Latency: time.Millisecond}
+		})
+		writer, err := vfs.Start(ctx, vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+		require.NoError(t, err)
+		defer func() { assert.NoError(t, writer.Close(context.Background())) }()
+		handle, file, err := writer.Create(ctx, describeFile("file"), vfs.OpenOptions{IsWritable: true})
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond) // A new coordinator writes to the disk.
+		writeCount.Store(0)
+		require.Nil(t, handle.StartDiskWrite(), "without a buffer")
+		require.NoError(t, handle.Write(ctx, 0, []byte("abc"), vfs.WriteOptions{}))
+		<-handle.StartDiskWrite()
+		require.EqualValues(t, 1, writeCount.Load())
+		require.NoError(t, handle.Flush(ctx, 0))
+		require.EqualValues(t, 1, writeCount.Load())
+		require.Equal(t, "abc", string(readLog(t, openFile(t, startNode(t, v, nil), file.Inode, vfs.OpenOptions{}))))
+	})
+}

@@ -8,7 +8,7 @@
 // passed through a socket, or a child's descriptor with O_CLOEXEC, which every concurrent fork and exec has for a moment. It lasts
 // until the next write or FLUSH, or until the absence of a RELEASE shows it.
 //
-// The only lock is that of a File, under which /proc is read and a Matcher runs.
+// The only lock is that of a File, under which /proc is read and a Matcher and a ScanDelay run.
 package lastclose
 
 import (
@@ -43,7 +43,7 @@ func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) 
 }
 
 // IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH. The caller calls endClose before its reply.
-func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher) (isLast bool, endClose func()) {
+func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher, delay procinfo.ScanDelay) (isLast bool, endClose func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	process := proc.ReadProcessID(closer)
@@ -51,7 +51,7 @@ func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher
 		return false, func() {}
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return holder == closer || proc.HasThread(process, holder) })
-	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode)
+	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode, delay)
 	if err != nil || f.isAmong(proc, matcher, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)
 		return false, endClose

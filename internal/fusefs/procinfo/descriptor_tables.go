@@ -23,6 +23,8 @@ const (
 	maxCachedInfoFiles = 8192
 	tableIdleTimeout   = 2 * time.Second
 	listingBytes       = 16 << 10
+	// minLargeTableLength is the number of descriptors from which a scan costs more than the attempts to avoid it.
+	minLargeTableLength = 24
 )
 
 // descriptorTable reads the descriptors of one thread. Whoever has taken it out of descriptorTables owns it.
@@ -31,7 +33,9 @@ type descriptorTable struct {
 	directory int
 	infoFiles map[int]int
 	scanCount int
-	idleTimer *time.Timer
+	// descriptorCount is that of the last scan.
+	descriptorCount int
+	idleTimer       *time.Timer
 }
 
 type descriptorTables struct {
@@ -50,6 +54,7 @@ func (r *Reader) scanDescriptors(thread uint32, visit func(number int, info []by
 	if err != nil {
 		return ignoreExit(err)
 	}
+	table.descriptorCount = len(numbers)
 	var buffer [128]byte
 	fileLimit := sync.OnceValue(getInfoFileLimit)
 	if table.scanCount++; table.scanCount == uncachedScanCount+1 && r.HasThread(uint32(os.Getpid()), thread) {
@@ -134,6 +139,14 @@ func (c *descriptorTables) readInfo(table *descriptorTable, number int, buffer [
 		table.infoFiles[number] = file
 	}
 	return unix.Pread(file, buffer, 0)
+}
+
+// isLarge is a guess, which is false while a scan has the table of thread.
+func (c *descriptorTables) isLarge(thread uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	table := c.idle[thread]
+	return table != nil && table.descriptorCount >= minLargeTableLength
 }
 
 // takeTable returns nil if thread has no idle table.

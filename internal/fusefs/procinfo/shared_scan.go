@@ -1,10 +1,13 @@
 package procinfo
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A scan costs more with each open file, and files stay open longer on a busy machine, so an overload would sustain itself. A scan therefore
@@ -22,29 +25,38 @@ type descriptorScan struct {
 	// delayEndsAt is set before done is closed.
 	delayEndsAt time.Time
 	done        chan struct{}
-	// closesEnded is closed when runningCloseCount reaches 0.
+	isClaimed   bool
+	// closesEnded ends when runningCloseCount reaches 0.
 	runningCloseCount int
-	closesEnded       chan struct{}
+	closesEnded       context.Context
+	endCloses         context.CancelFunc
 }
 
-// scanQueue has the scan that has begun last for a process, and the one that follows it or nil.
+// scanQueue has the scan that has begun last for a process, and the one that follows it. Either can be nil.
 type scanQueue struct{ begun, next *descriptorScan }
 
 type sharedScans struct {
-	// mutex is a leaf. It guards queues, each runningCloseCount, and found in each next scan.
+	// mutex is a leaf. It guards queues, each isClaimed and runningCloseCount, and found in each next scan.
 	mutex  sync.Mutex
 	queues map[uint32]scanQueue
 }
 
+// ScanDelay lets a close do work that does not depend on the scan, such as its disk write. It returns at the latest once scanned is closed.
+type ScanDelay func(scanned <-chan struct{})
+
 // FindCallersWritableDescriptors is FindWritableDescriptors for a thread of process that waits for a close, at whose end endClose must be called.
 // Concurrent calls share a scan of the main thread, because its cost grows with the descriptors that those very threads have open.
-func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode uint64) (descriptors []WritableDescriptor, endClose func(), err error) {
-	scan, previous, isFirst := r.scans.joinScan(process, inode)
-	if isFirst {
+// A long scan starts only when the first of their delays has returned, so all closes that arrive during one disk write share it.
+func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode uint64, delay ScanDelay) (descriptors []WritableDescriptor, endClose func(), err error) {
+	scan := r.scans.joinScan(process, inode)
+	if r.tables.isLarge(process) {
+		delay(scan.done)
+	}
+	if previous, isClaimed := r.scans.claimScan(process, scan); isClaimed {
 		if previous != nil {
 			previous.waitForCloses()
-			r.scans.beginScan(process, scan)
 		}
+		r.scans.beginScan(process, scan)
 		var descriptorCount int
 		descriptorCount, scan.err = r.addWritableDescriptors(process, scan.found)
 		scan.delayEndsAt = time.Now().Add(min(time.Duration(descriptorCount)*delayPerDescriptor, maxScanDelay))
@@ -62,12 +74,7 @@ func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode ui
 // waitForCloses returns once s is done, and its closes or its delay have ended.
 func (s *descriptorScan) waitForCloses() {
 	<-s.done
-	if delay := time.Until(s.delayEndsAt); delay > 0 {
-		select {
-		case <-s.closesEnded:
-		case <-time.After(delay):
-		}
-	}
+	_ = wait.Sleep(s.closesEnded, time.Until(s.delayEndsAt))
 }
 
 // shareDescriptorTable also reports false if a thread has exited. The call takes the lock of execve, which
@@ -78,27 +85,30 @@ func shareDescriptorTable(first, second uint32) bool {
 	return errno == 0 && order == 0
 }
 
-// joinScan adds inode to a scan that has not begun. Its first member runs it, after previous unless that is nil.
-func (s *sharedScans) joinScan(process uint32, inode uint64) (scan, previous *descriptorScan, isFirst bool) {
+// joinScan adds inode to a scan that has not begun.
+func (s *sharedScans) joinScan(process uint32, inode uint64) *descriptorScan {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.queues[process]
-	if queue.next != nil {
-		queue.next.found[inode] = nil
-		queue.next.runningCloseCount++
-		return queue.next, nil, false
+	if queue.next == nil {
+		queue.next = &descriptorScan{found: descriptorsByInode{}, done: make(chan struct{})}
+		queue.next.closesEnded, queue.next.endCloses = context.WithCancel(context.Background())
+		if s.queues == nil {
+			s.queues = map[uint32]scanQueue{}
+		}
+		s.queues[process] = queue
 	}
-	scan = &descriptorScan{found: descriptorsByInode{inode: nil}, done: make(chan struct{}), runningCloseCount: 1, closesEnded: make(chan struct{})}
-	if previous = queue.begun; previous == nil {
-		queue.begun = scan
-	} else {
-		queue.next = scan
-	}
-	if s.queues == nil {
-		s.queues = map[uint32]scanQueue{}
-	}
-	s.queues[process] = queue
-	return scan, previous, true
+	queue.next.found[inode] = nil
+	queue.next.runningCloseCount++
+	return queue.next
+}
+
+// claimScan succeeds for one member of scan, which runs it after previous unless that is nil.
+func (s *sharedScans) claimScan(process uint32, scan *descriptorScan) (previous *descriptorScan, isClaimed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isClaimed, scan.isClaimed = !scan.isClaimed, true
+	return s.queues[process].begun, isClaimed
 }
 
 // beginScan admits no more members to the next scan.
@@ -116,5 +126,5 @@ func (s *sharedScans) endClose(process uint32, scan *descriptorScan) {
 	} else if s.queues[process] == (scanQueue{begun: scan}) {
 		delete(s.queues, process)
 	}
-	close(scan.closesEnded)
+	scan.endCloses()
 }

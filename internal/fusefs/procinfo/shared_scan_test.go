@@ -15,7 +15,7 @@ import (
 )
 
 func findOwnDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
-	descriptors, endClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), thread, inode)
+	descriptors, endClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), thread, inode, func(<-chan struct{}) {})
 	endClose()
 	return descriptors, err
 }
@@ -31,7 +31,7 @@ func TestScanWaitsOnlyForTheClosesOfThePreviousOne(t *testing.T) {
 		defer reader.tables.closeIdleTables()
 		startClose := func(expectedDelay time.Duration) (endClose func()) {
 			start := time.Now()
-			descriptors, endClose, err := reader.FindCallersWritableDescriptors(7, 7, 2)
+			descriptors, endClose, err := reader.FindCallersWritableDescriptors(7, 7, 2, nil)
 			assert.NoError(t, err)
 			assert.Len(t, descriptors, descriptorCount)
 			assert.Equal(t, expectedDelay, time.Since(start))
@@ -52,6 +52,40 @@ func TestScanWaitsOnlyForTheClosesOfThePreviousOne(t *testing.T) {
 		endSlowClose()
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
+		assert.Empty(t, reader.scans.queues)
+	})
+}
+
+func TestClosesShareTheScanAfterTheFirstDelay(t *testing.T) {
+	contentByPath := map[string]string{}
+	for number := range minLargeTableLength {
+		contentByPath[fmt.Sprint("7/fdinfo/", number)] = fmt.Sprintf("pos:\t0\nflags:\t01\nmnt_id:\t1\nino:\t%d\n", number)
+	}
+	reader := createFake(t, contentByPath)
+	synctest.Test(t, func(t *testing.T) {
+		defer reader.tables.closeIdleTables()
+		_, err := reader.FindWritableDescriptors(7, 0)
+		require.NoError(t, err)
+		start := time.Now()
+		var group sync.WaitGroup
+		// The first close never ends its own delay.
+		for inode, duration := range []time.Duration{time.Hour, 10 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond} {
+			group.Go(func() {
+				descriptors, endClose, err := reader.FindCallersWritableDescriptors(7, 7, uint64(inode), func(scanned <-chan struct{}) {
+					select {
+					case <-scanned:
+					case <-time.After(duration):
+					}
+				})
+				defer endClose()
+				assert.NoError(t, err)
+				assert.Len(t, descriptors, 1)
+				assert.Equal(t, 11*time.Millisecond, time.Since(start))
+			})
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+		assert.Equal(t, 2, reader.tables.idle[7].scanCount)
 		assert.Empty(t, reader.scans.queues)
 	})
 }

@@ -137,6 +137,18 @@ func (n *File) Initialize(parts Parts, handles Handles) {
 // GetBuffer requires the inode's Mutex, and returns the unpublished writes or nil.
 func (n *File) GetBuffer() *writeback.Buffer { return n.buffer }
 
+// TryStartFirstWriteOut is the buffer's StartFirstWriteOut, unless that would have to wait for the inode's Mutex.
+func (n *File) TryStartFirstWriteOut() (ended <-chan struct{}) {
+	if !n.inode.Mutex.TryLock() {
+		return nil
+	}
+	defer n.inode.Mutex.Unlock()
+	if n.buffer == nil || n.retention.GetCause() != retention.None {
+		return nil
+	}
+	return n.buffer.StartFirstWriteOut()
+}
+
 // GetBufferedSince returns the boot time at which the buffer was opened, which identifies it, or 0.
 func (n *File) GetBufferedSince() time.Duration { return time.Duration(n.bufferedSince.Load()) }
 

@@ -111,12 +111,14 @@ func (b *Buffer) finishRequest(r *request) {
 }
 
 // StartFirstWriteOut starts the disk write of a small buffer that is unlikely to change again. It does nothing after an earlier disk
-// write of the buffer, so a wrong guess costs at most one.
-func (b *Buffer) StartFirstWriteOut() {
-	if b.HasWrites && len(b.chunks) <= chunksPerRequest && len(b.requests)+len(b.staged) == 0 && b.writeErr == nil {
-		b.nextRequest = nil
-		b.startRequest(b.chunks)
+// write of the buffer, so a wrong guess costs at most one. The result is closed at the end of that write, or is nil.
+func (b *Buffer) StartFirstWriteOut() (ended <-chan struct{}) {
+	if !b.HasWrites || len(b.chunks) > chunksPerRequest || len(b.requests)+len(b.staged) > 0 || b.writeErr != nil {
+		return nil
 	}
+	b.nextRequest = nil
+	b.startRequest(b.chunks)
+	return b.requests[0].done
 }
 
 // WriteOut returns nil once every chunk is on the disk. It repeats the requests that have failed before the call.

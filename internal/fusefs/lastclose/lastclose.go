@@ -51,6 +51,10 @@ func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher
 		return false, func() {}
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return holder == closer || proc.HasThread(process, holder) })
+	if f.isAmong(proc, matcher, closer, proc.FindLikelyDescriptors(closer, f.inode), true) {
+		f.holders = append(f.holders, closer)
+		return false, func() {}
+	}
 	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode, delay)
 	if err != nil || f.isAmong(proc, matcher, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)

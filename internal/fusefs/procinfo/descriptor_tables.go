@@ -23,6 +23,7 @@ const (
 	maxCachedInfoFiles = 8192
 	tableIdleTimeout   = 2 * time.Second
 	listingBytes       = 16 << 10
+	infoBytes          = 128
 	// minLargeTableLength is the number of descriptors from which a scan costs more than the attempts to avoid it.
 	minLargeTableLength = 24
 )
@@ -33,9 +34,14 @@ type descriptorTable struct {
 	directory int
 	infoFiles map[int]int
 	scanCount int
-	// descriptorCount is that of the last scan.
-	descriptorCount int
-	idleTimer       *time.Timer
+	// entries has the descriptors that were seen last, in ascending order. It only selects what is read.
+	entries   []descriptorEntry
+	idleTimer *time.Timer
+}
+
+type descriptorEntry struct {
+	number int
+	inode  uint64
 }
 
 type descriptorTables struct {
@@ -49,13 +55,13 @@ type descriptorTables struct {
 var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) }}
 
 // scanDescriptors calls visit with the start of the fdinfo of each descriptor of thread. That has the lines pos, flags, mnt_id and ino.
-func (r *Reader) scanDescriptors(thread uint32, visit func(number int, info []byte)) error {
+func (r *Reader) scanDescriptors(thread uint32, visit func(entry descriptorEntry, info []byte)) error {
 	table, numbers, err := r.listTable(thread)
 	if err != nil {
 		return ignoreExit(err)
 	}
-	table.descriptorCount = len(numbers)
-	var buffer [128]byte
+	table.entries = table.entries[:0]
+	var buffer [infoBytes]byte
 	fileLimit := sync.OnceValue(getInfoFileLimit)
 	if table.scanCount++; table.scanCount == uncachedScanCount+1 && r.HasThread(uint32(os.Getpid()), thread) {
 		table.scanCount-- // Each cached file would lengthen the next scan of this very process.
@@ -63,7 +69,9 @@ func (r *Reader) scanDescriptors(thread uint32, visit func(number int, info []by
 	for _, number := range numbers {
 		length, err := r.tables.readInfo(table, number, buffer[:], fileLimit)
 		if err == nil {
-			visit(number, buffer[:length])
+			entry := descriptorEntry{number, parseInode(buffer[:length])}
+			table.entries = append(table.entries, entry)
+			visit(entry, buffer[:length])
 		} else if ignoreExit(err) != nil {
 			r.tables.closeTable(table)
 			return err
@@ -71,6 +79,14 @@ func (r *Reader) scanDescriptors(thread uint32, visit func(number int, info []by
 	}
 	r.tables.putTable(thread, table)
 	return nil
+}
+
+// parseInode returns 0 if info has no inode number.
+func parseInode(info []byte) uint64 {
+	_, text, _ := bytes.Cut(info, []byte("\nino:\t"))
+	text, _, _ = bytes.Cut(text, []byte("\n"))
+	inode, _ := strconv.ParseUint(string(text), 10, 64)
+	return inode
 }
 
 // listTable returns a table that the caller owns, with the numbers of its descriptors.
@@ -146,7 +162,7 @@ func (c *descriptorTables) isLarge(thread uint32) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	table := c.idle[thread]
-	return table != nil && table.descriptorCount >= minLargeTableLength
+	return table != nil && len(table.entries) >= minLargeTableLength
 }
 
 // takeTable returns nil if thread has no idle table.

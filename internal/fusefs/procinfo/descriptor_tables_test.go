@@ -28,7 +28,7 @@ func startShell(t *testing.T) *shell {
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	var status unix.Stat_t
 	require.NoError(t, unix.Stat(path, &status))
-	command := exec.CommandContext(t.Context(), "sh", "-c", `while read -r line; do eval "$line"; echo; done`, path)
+	command := exec.CommandContext(t.Context(), "bash", "-c", `while read -r line; do eval "$line"; echo; done`, path)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
@@ -109,4 +109,33 @@ func TestOwnTableIsNotCached(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Zero(t, reader.tables.infoFileCount.Load())
+}
+
+// startLargeShell returns a Reader that has scanned a shell with the descriptors 0 to 2 and 10 to 49.
+func startLargeShell(t *testing.T) (*Reader, *shell) {
+	reader, s := cacheShell(t)
+	s.runLine(`exec 5>&-; for i in {1..40}; do exec {number}> /dev/null; done`)
+	require.Zero(t, s.countDescriptors(reader))
+	return reader, s
+}
+
+func TestLikelyDescriptorsAreCurrent(t *testing.T) {
+	reader, s := startLargeShell(t)
+	for _, step := range []struct {
+		line            string
+		expectedNumbers []int
+	}{
+		{`exec {number}> "$0"`, []int{50}},
+		{`exec 3>&50`, []int{3, 50}},
+		{`exec {number}>&3 3>&-`, []int{50, 51}},
+		{`exec 50> /dev/null`, []int{51}},
+		{`exec 51< "$0"`, nil},
+	} {
+		s.runLine(step.line)
+		var numbers []int
+		for _, descriptor := range reader.FindLikelyDescriptors(s.process, s.inode) {
+			numbers = append(numbers, descriptor.Number)
+		}
+		require.Equal(t, step.expectedNumbers, numbers, "after %s", step.line)
+	}
 }

@@ -1,7 +1,6 @@
 package procinfo
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -28,20 +27,22 @@ type descriptorsByInode map[uint64][]WritableDescriptor
 
 // addWritableDescriptors adds those of the inodes that are keys of found. descriptorCount includes all others.
 func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) (descriptorCount int, err error) {
-	err = r.scanDescriptors(thread, func(number int, info []byte) {
+	err = r.scanDescriptors(thread, func(entry descriptorEntry, info []byte) {
 		descriptorCount++
-		_, inodeText, _ := bytes.Cut(info, []byte("\nino:\t"))
-		inodeText, _, _ = bytes.Cut(inodeText, []byte("\n"))
-		inode, err := strconv.ParseUint(string(inodeText), 10, 64)
-		if _, isRequested := found[inode]; err != nil || !isRequested {
-			return
-		}
-		flags, _ := parseField(string(info), "flags", "%o")
-		if mountID, _ := parseField(string(info), "mnt_id", "%d"); flags&unix.O_ACCMODE != unix.O_RDONLY {
-			found[inode] = append(found[inode], WritableDescriptor{number, mountID, flags&unix.O_CLOEXEC != 0, flags&unix.O_ACCMODE == unix.O_WRONLY})
+		if descriptors, isRequested := found[entry.inode]; isRequested {
+			found[entry.inode] = appendIfWritable(descriptors, entry.number, info)
 		}
 	})
 	return descriptorCount, err
+}
+
+func appendIfWritable(descriptors []WritableDescriptor, number int, info []byte) []WritableDescriptor {
+	flags, _ := parseField(string(info), "flags", "%o")
+	if flags&unix.O_ACCMODE == unix.O_RDONLY {
+		return descriptors
+	}
+	mountID, _ := parseField(string(info), "mnt_id", "%d")
+	return append(descriptors, WritableDescriptor{number, mountID, flags&unix.O_CLOEXEC != 0, flags&unix.O_ACCMODE == unix.O_WRONLY})
 }
 
 // MountTable is the mountinfo of one namespace. Reading it costs the kernel several microseconds for each mount.

@@ -89,10 +89,10 @@ func parseInode(info []byte) uint64 {
 	return inode
 }
 
-// listTable returns a table that the caller owns, with ascending numbers that include those of its descriptors.
+// listTable returns a table that the caller owns, with the numbers of its descriptors.
 func (r *Reader) listTable(thread uint32) (*descriptorTable, []int, error) {
 	if table := r.tables.takeTable(thread); table != nil {
-		if numbers, err := table.listNumbers(r.findDenseEnd(table)); err == nil {
+		if numbers, err := table.listNumbers(); err == nil {
 			return table, numbers, nil
 		}
 		r.tables.closeTable(table) // It can belong to an earlier thread with the same id.
@@ -102,7 +102,7 @@ func (r *Reader) listTable(thread uint32) (*descriptorTable, []int, error) {
 		return nil, nil, err
 	}
 	table := &descriptorTable{directory: directory}
-	numbers, err := table.listNumbers(0)
+	numbers, err := table.listNumbers()
 	if err != nil {
 		r.tables.closeTable(table)
 		return nil, nil, err
@@ -110,30 +110,10 @@ func (r *Reader) listTable(thread uint32) (*descriptorTable, []int, error) {
 	return table, numbers, nil
 }
 
-// findDenseEnd returns a number below which so few were free that reading them all costs less than a listing.
-func (r *Reader) findDenseEnd(table *descriptorTable) (end int) {
-	for index, entry := range table.entries {
-		if r.isHost && entry.number-index <= index/3 {
-			end = entry.number + 1
-		}
-	}
-	return end
-}
-
-// listNumbers returns all numbers below start, and the open ones from there. It fails with ENOENT once the thread for which t was
-// opened has been reaped.
-func (t *descriptorTable) listNumbers(start int) (numbers []int, err error) {
-	const dotEntryCount = 2 // They precede the descriptors, whose positions proc_readfd_common derives from their numbers.
-	position := int64(0)
-	if start > 0 {
-		position = int64(start + dotEntryCount)
-	}
-	if _, err := unix.Seek(t.directory, position, unix.SEEK_SET); err != nil {
+// listNumbers fails with ENOENT once the thread for which t was opened has been reaped.
+func (t *descriptorTable) listNumbers() (numbers []int, err error) {
+	if _, err := unix.Seek(t.directory, 0, unix.SEEK_SET); err != nil {
 		return nil, err
-	}
-	numbers = make([]int, start, start+len(t.entries))
-	for number := range numbers {
-		numbers[number] = number
 	}
 	buffer := listingBuffers.Get().(*[listingBytes]byte)
 	defer listingBuffers.Put(buffer)

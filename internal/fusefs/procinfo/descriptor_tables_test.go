@@ -139,14 +139,3 @@ func TestLikelyDescriptorsAreCurrent(t *testing.T) {
 		require.Equal(t, step.expectedNumbers, numbers, "after %s", step.line)
 	}
 }
-
-func TestScanFindsEachNumberAroundTheEndOfADenseTable(t *testing.T) {
-	reader, s := startLargeShell(t)
-	require.Equal(t, 50, reader.findDenseEnd(reader.tables.idle[s.process]))
-	for _, number := range []int{3, 49, 50, 51, 200} {
-		s.runLine(fmt.Sprintf(`exec %d> "$0"`, number))
-		require.Equal(t, 1, s.countDescriptors(reader), "descriptor %d", number)
-		s.runLine(fmt.Sprintf(`exec %d>&- 49> /dev/null`, number))
-		require.Zero(t, s.countDescriptors(reader), "after the close of descriptor %d", number)
-	}
-}

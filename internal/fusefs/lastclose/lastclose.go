@@ -85,15 +85,12 @@ func (f *File) hasDescriptor(proc *procinfo.Reader, matcher Matcher, thread uint
 }
 
 func (f *File) isAmong(proc *procinfo.Reader, matcher Matcher, thread uint32, descriptors []procinfo.WritableDescriptor, countsCloseOnExec bool) bool {
-	var mounts procinfo.MountTable
+	mounts := proc.NewMountTable(thread)
 	var candidates []procinfo.WritableDescriptor
 	for _, descriptor := range descriptors {
 		if descriptor.IsCloseOnExec && !countsCloseOnExec {
 			continue
-		} else if mounts == (procinfo.MountTable{}) {
-			mounts = proc.ReadMountTable(thread)
-		}
-		if device, isKnown := mounts.FindDevice(descriptor.MountID); !isKnown {
+		} else if device, isKnown := mounts.FindDevice(descriptor.MountID); !isKnown {
 			return true // No request may go to another file system.
 		} else if device == f.device {
 			candidates = append(candidates, descriptor)

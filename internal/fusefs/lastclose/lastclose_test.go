@@ -21,7 +21,7 @@ func openFile(t testing.TB, deviceOffset uint64) (*os.File, *lastclose.File) {
 	require.NoError(t, err)
 	var status unix.Statx_t
 	require.NoError(t, unix.Statx(int(descriptor.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_MNT_ID, &status))
-	device, isKnown := procinfo.Host.ReadMountTable(getProcessID()).FindDevice(status.Mnt_id)
+	device, isKnown := procinfo.Host.NewMountTable(getProcessID()).FindDevice(status.Mnt_id)
 	require.True(t, isKnown)
 	file := new(lastclose.File)
 	file.Open(procinfo.Host, getProcessID(), device+deviceOffset, status.Ino)
@@ -93,7 +93,7 @@ func TestParentKeepsTheFileAfterTheEndOfItsOpener(t *testing.T) {
 	defer descriptor.Close()
 	var status unix.Statx_t
 	require.NoError(t, unix.Statx(int(descriptor.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_MNT_ID, &status))
-	device, _ := procinfo.Host.ReadMountTable(getProcessID()).FindDevice(status.Mnt_id)
+	device, _ := procinfo.Host.NewMountTable(getProcessID()).FindDevice(status.Mnt_id)
 	opener := startChild(t, nil)
 	file.Open(procinfo.Host, uint32(opener.Process.Pid), device, status.Ino)
 	require.NoError(t, opener.Process.Kill())

@@ -33,6 +33,7 @@ type Reader struct {
 	ids            idSampler
 	lineages       lineageCache
 	processGuesses processGuesses
+	ownMounts      ownMountTable
 }
 
 // Host reads /proc.

@@ -1,10 +1,6 @@
 package procinfo
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
-
 	"golang.org/x/sys/unix"
 )
 
@@ -43,23 +39,6 @@ func appendIfWritable(descriptors []WritableDescriptor, number int, info []byte)
 	}
 	mountID, _ := parseField(string(info), "mnt_id", "%d")
 	return append(descriptors, WritableDescriptor{number, mountID, flags&unix.O_CLOEXEC != 0, flags&unix.O_ACCMODE == unix.O_WRONLY})
-}
-
-// MountTable is the mountinfo of one namespace. Reading it costs the kernel several microseconds for each mount.
-type MountTable struct{ lines string }
-
-// ReadMountTable returns the mounts in the namespace of thread, or none after an error.
-func (r *Reader) ReadMountTable(thread uint32) MountTable {
-	table, _ := r.readThreadFile(thread, "mountinfo")
-	return MountTable{"\n" + table}
-}
-
-// FindDevice returns the st_dev of a mount. It is unknown for a detached mount.
-func (t MountTable) FindDevice(mountID uint64) (device uint64, isKnown bool) {
-	_, line, _ := strings.Cut(t.lines, "\n"+strconv.FormatUint(mountID, 10)+" ")
-	var parentID, major, minor uint32
-	_, err := fmt.Sscanf(line, "%d %d:%d", &parentID, &major, &minor)
-	return unix.Mkdev(major, minor), err == nil
 }
 
 // ReadParentID returns the parent process of thread, or 0 if that is unknown or outside this PID namespace.

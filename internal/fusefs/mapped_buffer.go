@@ -32,18 +32,18 @@ const (
 	maxMappedParts = 4096
 )
 
-// emptyList is the time at which a thread had no shared mapping of the mounts in the registry.
+// emptyList is the time at which a process had no shared mapping of the mounts in the registry.
 type emptyList struct {
 	fillCount uint64
 	expiresAt time.Duration
 }
 
-// callerMappings has the threads without such a mapping. A new mapping starts without pages, so they need no list until the next
+// callerMappings has the processes without such a mapping. A new mapping starts without pages, so they need no list until the next
 // page fill. Any other list can change without a request, by mremap(2).
 type callerMappings struct {
 	// mutex is a leaf.
-	mutex    sync.Mutex
-	byThread recentMap[uint32, emptyList]
+	mutex     sync.Mutex
+	byProcess recentMap[uint32, emptyList]
 }
 
 // listCallerMappings costs two loads while no mount of the machine has writable pages.
@@ -52,16 +52,17 @@ func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
 	if fillCount == 0 {
 		return nil
 	}
+	process := s.proc.ReadProcessID(thread)
 	c.mutex.Lock()
-	empty, now := c.byThread.get(thread), wait.GetMonotonicTime()
+	empty, now := c.byProcess.get(process), wait.GetMonotonicTime()
 	if c.mutex.Unlock(); empty.fillCount == fillCount && now < empty.expiresAt {
 		return nil
 	}
-	mappings := s.proc.ListSharedMappings(thread, s.registry.HasWritablePages)
-	if len(mappings) == 0 {
+	mappings, isKnown := s.proc.ListSharedMappings(thread, s.registry.HasWritablePages)
+	if len(mappings) == 0 && isKnown && process != 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.byThread.set(thread, emptyList{fillCount, now + mappingListLifetime})
+		c.byProcess.set(process, emptyList{fillCount, now + mappingListLifetime})
 	}
 	return mappings
 }

@@ -51,26 +51,31 @@ func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) 
 	return mappings, true
 }
 
-// ListSharedMappings returns the MAP_SHARED mappings of files on selected devices in the process of thread, or nil if they are unknown.
-func (r *Reader) ListSharedMappings(thread uint32, isSelected func(device uint64) bool) (mappings []Mapping) {
-	all, isSupported := r.querySharedMappings(thread)
-	if !isSupported {
-		all, _ = r.listMappings(thread, func(line string) bool {
+// ListSharedMappings returns the MAP_SHARED mappings of files on selected devices in the process of thread. They are unknown for a thread
+// that is exiting.
+func (r *Reader) ListSharedMappings(thread uint32, isSelected func(device uint64) bool) (mappings []Mapping, isKnown bool) {
+	all, isKnown := r.querySharedMappings(thread)
+	if !isKnown {
+		hasAddressSpace := false
+		all, isKnown = r.listMappings(thread, func(line string) bool {
+			hasAddressSpace = true
 			_, permissions, _ := strings.Cut(line, " ")
 			return len(permissions) > 3 && permissions[3] == 's'
 		})
+		isKnown = isKnown && hasAddressSpace
 	}
 	for _, m := range all {
 		if isSelected(m.device) {
 			mappings = append(mappings, m)
 		}
 	}
-	return mappings
+	return mappings, isKnown
 }
 
 // FindMappingPath returns the path in /proc of a MAP_SHARED mapping of inode on device in the process of thread, or "".
 func (r *Reader) FindMappingPath(thread uint32, device, inode uint64) string {
-	for _, m := range r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device }) {
+	mappings, _ := r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device })
+	for _, m := range mappings {
 		if m.inode == inode {
 			return r.getThreadPath(thread, fmt.Sprintf("map_files/%x-%x", m.Start, m.End))
 		}
@@ -81,7 +86,7 @@ func (r *Reader) FindMappingPath(thread uint32, device, inode uint64) string {
 // MapsForWriting reports whether the process of thread is known to have a writable MAP_SHARED mapping of inode on device. It waits for
 // the mmap lock of that process, and for its execve.
 func (r *Reader) MapsForWriting(thread uint32, device, inode uint64) bool {
-	mappings := r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device })
+	mappings, _ := r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device })
 	return slices.ContainsFunc(mappings, func(m Mapping) bool { return m.inode == inode && m.isWritable })
 }
 
@@ -94,7 +99,7 @@ type mappingQuery struct {
 }
 
 // querySharedMappings uses PROCMAP_QUERY of Linux 6.11, which formats no text for the other mappings.
-func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSupported bool) {
+func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isKnown bool) {
 	const (
 		request      = 3<<30 | unsafe.Sizeof(mappingQuery{})<<16 | 'f'<<8 | 17
 		flags        = 0x08 | 0x10 | 0x20 // VMA_SHARED, COVERING_OR_NEXT_VMA and FILE_BACKED_VMA
@@ -102,7 +107,7 @@ func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSuppo
 	)
 	descriptor, err := unix.Open(r.getThreadPath(thread, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, true
+		return nil, false
 	}
 	defer unix.Close(descriptor)
 	for address := uint64(0); len(mappings) < maxMappingCount; {

@@ -30,8 +30,15 @@ func TestListSharedMappings(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(root, "1", "maps"), text, 0o644))
 
 	isSelected := func(device uint64) bool { return device == status.Dev }
-	mappings := Host.ListSharedMappings(uint32(os.Getpid()), isSelected)
+	mappings, isKnown := Host.ListSharedMappings(uint32(os.Getpid()), isSelected)
+	require.True(t, isKnown)
 	require.Equal(t, []Mapping{{sharedStart, sharedStart + uint64(os.Getpagesize()), 0, status.Dev, status.Ino, false}}, mappings)
-	require.Equal(t, mappings, NewFake(root).ListSharedMappings(1, isSelected), "the result without PROCMAP_QUERY")
-	require.Empty(t, Host.ListSharedMappings(0, isSelected), "a hidden thread")
+	fromText, isKnown := NewFake(root).ListSharedMappings(1, isSelected)
+	require.True(t, isKnown)
+	require.Equal(t, mappings, fromText, "the result without PROCMAP_QUERY")
+	mappings, isKnown = Host.ListSharedMappings(0, isSelected)
+	require.False(t, isKnown, "a hidden thread")
+	require.Empty(t, mappings, "a hidden thread")
+	_, isKnown = createFake(t, map[string]string{"7/maps": ""}).ListSharedMappings(7, isSelected)
+	require.False(t, isKnown, "an exiting thread")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,11 +19,21 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 	// With cgo, the build shares its cache with the linters.
 	artifacts := strings.Fields(harness.RunProgram(t, []string{"VERSION=1.2.3", "CGO_ENABLED=1"},
 		filepath.Join(harness.GetModuleRoot(t), "packaging", "build"), output).RequireSuccess(t))
-	require.Len(t, artifacts, 2)
+	require.Len(t, artifacts, 3)
 	harness.RunProgram(t, nil, "tar", "-xzf", artifacts[0], "-C", output, "--strip-components=1").RequireSuccess(t)
 	harness.RunProgram(t, nil, "dpkg-deb", "--extract", artifacts[1], filepath.Join(output, "deb")).RequireSuccess(t)
+	// The empty root has no shell for the scriptlet.
+	rpmRoot := filepath.Join(output, "rpm")
+	runRPM := func(arguments ...string) string {
+		return harness.RunProgram(t, nil, "rpm", append([]string{"--root", rpmRoot, "--dbpath", "/var/lib/rpm"}, arguments...)...).RequireSuccess(t)
+	}
+	runRPM("--install", "--nodeps", "--noscripts", artifacts[2])
+	require.Empty(t, runRPM("--verify", "--nodeps", "leasefs"))
+	require.Equal(t, listFileNames(t, filepath.Join(output, "deb")), listFileNames(t, filepath.Join(rpmRoot, "usr")))
+	postinst := strings.TrimPrefix(readFile(t, filepath.Join(harness.GetModuleRoot(t), "packaging/debian/postinst")), "#!/bin/sh")
+	require.Equal(t, "set -- configure"+postinst, runRPM("--query", "--queryformat", "%{POSTTRANS}", "leasefs"))
 
-	for _, prefix := range []string{output, filepath.Join(output, "deb", "usr")} {
+	for _, prefix := range []string{output, filepath.Join(output, "deb", "usr"), filepath.Join(rpmRoot, "usr")} {
 		binary := filepath.Join(prefix, "bin", "leasefs")
 		require.Equal(t, "leasefs version 1.2.3\n", harness.RunProgram(t, nil, binary, "--version").RequireSuccess(t))
 		require.FileExists(t, filepath.Join(prefix, "lib/systemd/system/leasefs-mount@.service"))
@@ -33,6 +44,13 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 		require.Equal(t, "content", readFile(t, cluster.GetMount(1, "file")))
 		harness.RunProgram(t, nil, binary, "down", "--dir", cluster.Directory).RequireSuccess(t)
 	}
+	runRPM("--erase", "--noscripts", "leasefs")
+	require.Empty(t, listFileNames(t, filepath.Join(rpmRoot, "usr")))
+}
+
+// listFileNames returns the sorted base names of all that is below root, except directories.
+func listFileNames(t *testing.T, root string) []string {
+	return slices.Sorted(strings.FieldsSeq(harness.RunProgram(t, nil, "find", root, "!", "-type", "d", "-printf", "%f\n").RequireSuccess(t)))
 }
 
 func TestExampleConfigurationsHaveOnlyKnownKeys(t *testing.T) {

@@ -1,4 +1,4 @@
-Status: current.
+Status: current, except that older kernels are [no longer refused](decisions/old-kernels.md).
 
 # Stock kernels
 

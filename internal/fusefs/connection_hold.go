@@ -44,6 +44,9 @@ func (s *Server) HoldConnection(inode uint64, isNeeded func() bool) {
 		go s.releaseConnectionHold()
 	}
 	h.conditions[inode] = isNeeded
+	if s.device.RefusesSharedMappings {
+		return
+	}
 	s.trackStores(inode)
 	if err := s.registry.NoteWritableFill(); err != nil {
 		slog.Error("a read from another mount into a mapping of this one can lose its data", "error", err)

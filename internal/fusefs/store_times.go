@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/storetime"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -168,9 +171,16 @@ func (s *Server) checkStores(ctx context.Context, inode uint64, limit time.Durat
 	file.checkedAt = start
 }
 
+// hasCachestat is false before Linux 6.5, and under a seccomp filter that does not know the call.
+var hasCachestat = sync.OnceValue(func() bool {
+	return errors.Is(unix.Cachestat(math.MaxUint32, new(unix.CachestatRange), new(unix.Cachestat_t), 0), unix.EBADF) && !hook.IsSet(hook.HideCachestat)
+})
+
 // scanPages requires file.checking.
 func (s *Server) scanPages(ctx context.Context, inode uint64, file *mappedFile) error {
-	if !s.device.CopiesPagesForWriteback {
+	if !hasCachestat() {
+		return s.waitForAllWriteback(ctx, inode)
+	} else if !s.device.CopiesPagesForWriteback {
 		_, err := s.countPages(ctx, inode, file)
 		return err
 	}

@@ -51,6 +51,12 @@ const (
 // treat every directory as quiet.
 const LockChildrenEagerly Name = "lock-children-eagerly"
 
+// HideKernelFeatures makes a node mount without the optional features that Linux 5.15 lacks.
+const HideKernelFeatures Name = "hide-kernel-features"
+
+// HideCachestat makes a node work without cachestat(2).
+const HideCachestat Name = "hide-cachestat"
+
 // AlwaysReadStatStack makes a node read the kernel stack of a stat at any latency of the store.
 const AlwaysReadStatStack Name = "always-read-stat-stack"
 

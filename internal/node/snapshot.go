@@ -55,11 +55,10 @@ func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device
 	}
 	select {
 	case <-served:
-		return nil
 	case <-ctx.Done():
-		if config.KeepsMount {
-			return nil
-		}
-		return attachment.Detach(connection)
 	}
+	if config.KeepsMount {
+		return nil
+	}
+	return attachment.Detach(connection)
 }

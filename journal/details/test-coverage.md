@@ -141,4 +141,12 @@ The guest sees the host's files, discards its changes, and has no network. All o
 | fsx | 12 seeds of 1 million operations in parallel on 4 mounts, with mappings | Passes. The count includes operations that fsx skips as unsupported, such as clone and collapse |
 | fsstress | 4 mounts in one directory, 16 processes of 1,000 operations | All mounts then list the same tree, and `fsck --checksums` is clean |
 
-These runs had one store replica, and the disk file on tmpfs.
+These runs had one store replica, and the disk file on tmpfs. To repeat them, build the suites and pass their paths:
+
+```sh
+go test ./test/suites -timeout 0 -args -pjdfstest DIRECTORY -fsx PROGRAM -fsx-processes 12 -fsx-operations 1000000 \
+    -fsstress PROGRAM -fsstress-operations 1000
+```
+
+`test/posix`, `test/fieldcases`, `test/promises` and `test/applications` run with `go test`. With
+`LEASEFS_TEST_MOUNTS=A,B`, the cases that inject no fault run on existing mounts or on a local directory.

@@ -2,6 +2,7 @@ package posix
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -96,6 +97,9 @@ func readByCopyRange(t *testing.T, file *os.File) []byte {
 func readByMapping(t *testing.T, file *os.File) []byte {
 	size := int(testfs.GetDescriptorStat(t, file).Size)
 	mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	if errors.Is(err, unix.ENODEV) { // Before Linux 6.6. A private mapping without stores has the same pages.
+		mapping, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_PRIVATE)
+	}
 	require.NoError(t, err)
 	data := bytes.Clone(mapping)
 	require.NoError(t, unix.Munmap(mapping))

@@ -112,8 +112,8 @@ func TestSyncfsSavesAnOutputButLeavesItUnfinished(t *testing.T) {
 func TestMountTableNamesTheDisk(t *testing.T) {
 	t.Parallel()
 	cluster, a, _ := startClusterWithTarget(t)
-	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(a))
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(a))
 	require.NoError(t, err)
-	require.Len(t, mounts, 1)
-	require.Equal(t, cluster.GetState().Disk, mounts[0].Source)
+	require.NotEmpty(t, mounts)
+	require.Equal(t, cluster.GetState().Disk, mounts[len(mounts)-1].Source) // Before Linux 6.5, it covers the reservation of the mount point.
 }

@@ -6,6 +6,7 @@ package testfs
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -190,6 +191,9 @@ func GetFreeBytes(t testing.TB, path string) int64 {
 func MapFile(t testing.TB, file *os.File, size, flags int) []byte {
 	t.Helper()
 	mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, flags)
+	if flags&unix.MAP_SHARED != 0 && errors.Is(err, unix.ENODEV) {
+		t.Skip("shared mappings need Linux 6.6")
+	}
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = unix.Munmap(mapping) })
 	return mapping

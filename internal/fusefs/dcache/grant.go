@@ -63,7 +63,7 @@ type grantTracker struct {
 // GrantTimeout returns the timeout, which can be 0, of the name in the reply to a request.
 func (c *Cache) GrantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry) time.Duration {
 	switch {
-	case header.Opcode != transport.OpLookup || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR:
+	case header.Opcode != transport.OpLookup || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || c.device.LacksNameExpiry:
 	case !attributes.Lease.IsOffered() || attributes.Lease.GetCoveringDirectory() != 0:
 	case c.grants.walker.findTarget(header.Pid) != node:
 		c.noteMiss(node, attributes.Inode, getNameTimeout(attributes.Lease.GetAge()))

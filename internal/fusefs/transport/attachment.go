@@ -13,12 +13,15 @@ import (
 type Attachment struct {
 	mountPoint   string
 	deviceNumber uint64
+	// coveredNumber is the device number of the dead mount beneath, or 0.
+	coveredNumber uint64
 }
 
 // IdentifyAttachment returns the mount that MountDescriptor has just created.
 func IdentifyAttachment(mountPoint string) (Attachment, error) {
 	deviceNumber, err := readDeviceNumber(unix.AT_FDCWD, mountPoint)
-	return Attachment{mountPoint, deviceNumber}, err
+	coveredNumber, coveredErr := findCoveredMount(mountPoint)
+	return Attachment{mountPoint, deviceNumber, coveredNumber}, errors.Join(err, coveredErr)
 }
 
 // readDeviceNumber sends no request to a FUSE daemon.
@@ -51,6 +54,10 @@ func (a Attachment) openReference(isCloned bool) (int, error) {
 func (a Attachment) Detach(connection int) error { return a.detach(connection, unix.MNT_DETACH) }
 
 func (a Attachment) detach(connection, flags int) error {
+	return errors.Join(a.detachOwnMount(connection, flags), a.detachCoveredMount())
+}
+
+func (a Attachment) detachOwnMount(connection, flags int) error {
 	root, err := unix.Open(a.mountPoint, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return nil

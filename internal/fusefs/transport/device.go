@@ -35,6 +35,10 @@ type Handler interface {
 type Device struct {
 	// CopiesPagesForWriteback means that the kernel counts a page as clean before its WRITE is answered.
 	CopiesPagesForWriteback bool
+	// RefusesSharedMappings means that the kernel fails each mmap with MAP_SHARED, so that no page is ever dirty.
+	RefusesSharedMappings bool
+	// LacksNameExpiry means that the kernel can drop a cached name only together with the mounts below it. So no name may get a timeout.
+	LacksNameExpiry bool
 	// Number is the st_dev of the mount's files.
 	Number     uint64
 	descriptor *rawio.Descriptor

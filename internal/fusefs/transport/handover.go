@@ -22,9 +22,9 @@ type deferredRequest struct {
 
 // ConnectionState is a Device for another process that has its DuplicateDescriptors.
 type ConnectionState struct {
-	MountPoint              string
-	Number                  uint64
-	CopiesPagesForWriteback bool
+	MountPoint                                                      string
+	Number, CoveredNumber                                           uint64
+	CopiesPagesForWriteback, RefusesSharedMappings, LacksNameExpiry bool
 	// Requests have been read, and have no reply.
 	Requests []Request
 }
@@ -143,7 +143,10 @@ func (d *Device) Export() ConnectionState {
 	d.stop(nil)
 	d.reading.Lock()
 	defer d.reading.Unlock()
-	state := ConnectionState{MountPoint: d.attachment.mountPoint, Number: d.Number, CopiesPagesForWriteback: d.CopiesPagesForWriteback}
+	state := ConnectionState{
+		MountPoint: d.attachment.mountPoint, Number: d.Number, CoveredNumber: d.attachment.coveredNumber,
+		CopiesPagesForWriteback: d.CopiesPagesForWriteback, RefusesSharedMappings: d.RefusesSharedMappings, LacksNameExpiry: d.LacksNameExpiry,
+	}
 	for _, deferred := range d.deferred {
 		state.Requests = append(state.Requests, deferred.request)
 	}
@@ -153,7 +156,8 @@ func (d *Device) Export() ConnectionState {
 // Import is Mount for an existing connection. It takes ownership of descriptors.
 func Import(descriptors Descriptors, state ConnectionState, memoryLimit int64) *Device {
 	d := &Device{
-		CopiesPagesForWriteback: state.CopiesPagesForWriteback, Number: state.Number, attachment: Attachment{state.MountPoint, state.Number},
+		CopiesPagesForWriteback: state.CopiesPagesForWriteback, RefusesSharedMappings: state.RefusesSharedMappings, LacksNameExpiry: state.LacksNameExpiry,
+		Number: state.Number, attachment: Attachment{state.MountPoint, state.Number, state.CoveredNumber},
 		descriptor: rawio.NewDescriptor(descriptors[0]), stopped: make(chan struct{}),
 	}
 	if len(descriptors) > 1 {

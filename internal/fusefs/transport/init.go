@@ -1,12 +1,15 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/hook"
 )
 
 const (
@@ -22,29 +25,34 @@ const (
 		fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CREATE_SUPP_GROUP
 )
 
-// requiredCapabilities are the flags of INIT without which a mount would fail calls or give wrong results.
+// requiredCapabilities are the flags of INIT without which a mount would give wrong results.
 // Distributions backport features, so the kernel's version decides nothing.
 var requiredCapabilities = []struct {
 	flag        uint64
 	description string
 }{
-	{fuse.CAP_DIRECT_IO_ALLOW_MMAP, "FUSE_DIRECT_IO_ALLOW_MMAP, without which shared mappings fail"},
-	{fuse.CAP_HAS_EXPIRE_ONLY, "FUSE_HAS_EXPIRE_ONLY, without which invalidating a name detaches the mounts below it"},
 	{fuse.CAP_HANDLE_KILLPRIV_V2, "FUSE_HANDLE_KILLPRIV_V2, without which a write can leave a setuid bit set"},
 	{fuse.CAP_SETXATTR_EXT, "FUSE_SETXATTR_EXT, without which setting an ACL can leave a setgid bit set"},
 }
 
-func newKernelError(missingFeature string) error {
-	return fmt.Errorf("this kernel lacks %s: use Linux 6.6 or later", missingFeature)
+// getOfferedFlags returns the flags of in. An old kernel's request is shorter, and so has zeros for the later ones.
+func getOfferedFlags(in *fuse.InitIn) uint64 {
+	if hook.IsSet(hook.HideKernelFeatures) {
+		return in.Flags64() & math.MaxUint32
+	}
+	return in.Flags64()
 }
 
-// checkMountReplacement returns an error if attachMount could not replace a dead mount.
-func checkMountReplacement() error {
-	// The kernel checks the flags before the descriptors.
-	if err := unix.MoveMount(-1, "", -1, "", moveMountBeneath); errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOSYS) {
-		return newKernelError("MOVE_MOUNT_BENEATH, without which a node cannot restart after a crash")
+// noteFeatures records which optional features the kernel has.
+func (d *Device) noteFeatures(offeredFlags uint64, minor uint32) {
+	if d.RefusesSharedMappings = offeredFlags&fuse.CAP_DIRECT_IO_ALLOW_MMAP == 0; d.RefusesSharedMappings {
+		slog.Warn("this kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, so mmap with MAP_SHARED fails with ENODEV; " +
+			"that affects SQLite in WAL mode, LMDB, and the mapped files of Python and Java")
 	}
-	return nil
+	if d.LacksNameExpiry = offeredFlags&fuse.CAP_HAS_EXPIRE_ONLY == 0; d.LacksNameExpiry {
+		slog.Info("this kernel lacks FUSE_HAS_EXPIRE_ONLY of Linux 6.5, so it caches no names, and each directory in a path costs one more request")
+	}
+	d.CopiesPagesForWriteback = !d.RefusesSharedMappings && minor <= lastCopyingMinor
 }
 
 // answerInit completes the handshake of a new connection, if the kernel offers all requiredCapabilities.
@@ -53,20 +61,20 @@ func (d *Device) answerInit(descriptor int) error {
 	if _, err := unix.Read(descriptor, buffer); err != nil {
 		return fmt.Errorf("read INIT from /dev/fuse: %w", err)
 	}
-	// An old kernel's request is shorter, and so has zeros for the later flags.
 	in := *CastPrefix[fuse.InitIn](buffer)
+	offeredFlags := getOfferedFlags(&in)
 	for _, capability := range requiredCapabilities {
-		if in.Flags64()&capability.flag == 0 {
-			return newKernelError(capability.description)
+		if offeredFlags&capability.flag == 0 {
+			return fmt.Errorf("this kernel lacks %s: use Linux 5.15 or later, or that of RHEL 9", capability.description)
 		}
 	}
-	d.CopiesPagesForWriteback = in.Minor <= lastCopyingMinor
+	d.noteFeatures(offeredFlags, in.Minor)
 	type initReply struct {
 		fuse.OutHeader
 		fuse.InitOut
 	}
 	const length = unsafe.Sizeof(initReply{})
-	flags := in.Flags64() & capabilities
+	flags := offeredFlags & capabilities
 	*CastPrefix[initReply](buffer) = initReply{fuse.OutHeader{Length: uint32(length), Unique: in.Unique}, fuse.InitOut{
 		Major: protocolMajor, Minor: protocolMinor, Flags: uint32(flags), Flags2: uint32(flags >> 32),
 		MaxReadAhead: in.MaxReadAhead, MaxWrite: MaxTransferBytes, MaxBackground: maxBackground, CongestionThreshold: maxBackground * 3 / 4,

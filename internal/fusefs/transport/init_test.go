@@ -22,8 +22,8 @@ func TestInitWithoutARequiredCapabilityIsRefused(t *testing.T) {
 		return new(Device).answerInit(sockets[1])
 	}
 	require.NoError(t, answerInitWithout(0))
+	require.NoError(t, answerInitWithout(fuse.CAP_DIRECT_IO_ALLOW_MMAP|fuse.CAP_HAS_EXPIRE_ONLY))
 	for name, flag := range map[string]uint64{
-		"FUSE_DIRECT_IO_ALLOW_MMAP": fuse.CAP_DIRECT_IO_ALLOW_MMAP, "FUSE_HAS_EXPIRE_ONLY": fuse.CAP_HAS_EXPIRE_ONLY,
 		"FUSE_HANDLE_KILLPRIV_V2": fuse.CAP_HANDLE_KILLPRIV_V2, "FUSE_SETXATTR_EXT": fuse.CAP_SETXATTR_EXT,
 	} {
 		require.ErrorContains(t, answerInitWithout(flag), "this kernel lacks "+name)

@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/mountpoint"
 )
 
 // The FUSE subtypes of mounts. The mount table shows them after "fuse." or "fuseblk.".
@@ -20,12 +18,8 @@ const (
 	SnapshotSubtype = "leasefs-snapshot"
 )
 
-const (
-	// maxSourceLength is the limit of fsconfig(2) for a value.
-	maxSourceLength = 255
-	// moveMountBeneath is MOVE_MOUNT_BENEATH of linux/mount.h.
-	moveMountBeneath = 0x200
-)
+// maxSourceLength is the limit of fsconfig(2) for a value.
+const maxSourceLength = 255
 
 // genericOptions has, for each generic option, its mount attribute and whether it sets or clears it.
 var genericOptions = map[string]struct {
@@ -88,9 +82,6 @@ func mountConnection(subtype, source, mountPoint string, options []string, needs
 			superblockOptions = append(superblockOptions, option)
 		}
 	}
-	if err := checkMountReplacement(); err != nil {
-		return 0, nil, err
-	}
 	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, nil, fmt.Errorf("open /dev/fuse: %w", err)
@@ -138,21 +129,4 @@ func createDetachedMount(fileSystemType string, superblockOptions []string, attr
 	}
 	detached, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, attributes)
 	return detached, os.NewSyscallError("fsmount", err)
-}
-
-// attachMount inserts the new mount beneath a dead one before it removes that, so that no path ever
-// resolves to the underlying directory, where a program would miss files or write to the local disk.
-func attachMount(detached int, mountPoint string) error {
-	flags, isReplacement := unix.MOVE_MOUNT_F_EMPTY_PATH, mountpoint.IsDead(mountPoint)
-	if isReplacement {
-		flags |= moveMountBeneath
-	}
-	if err := unix.MoveMount(detached, "", unix.AT_FDCWD, mountPoint, flags); err != nil || !isReplacement {
-		return os.NewSyscallError("move_mount", err)
-	}
-	// An abort would fail the calls that the dead node's watchdog holds. EINVAL means that the mount has been removed meanwhile.
-	if err := unix.Unmount(mountPoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); !errors.Is(err, unix.EINVAL) {
-		return os.NewSyscallError("umount", err)
-	}
-	return nil
 }

@@ -37,6 +37,9 @@ func encodeInvalidation(invalidation fuse.NotifyInvalInodeOut) unix.Iovec {
 // ExpireName returns once the kernel has no valid dentry of a name. It needs the parent's lock.
 func (d *Device) ExpireName(parentNode uint64, name string) (isFound bool) {
 	const expireOnly = 1 // FUSE_EXPIRE_ONLY
+	if d.LacksNameExpiry {
+		name = "/" // No dentry is valid, and none has this name. The notification only waits for the lock.
+	}
 	type notification struct {
 		fuse.OutHeader
 		fuse.NotifyInvalEntryOut

@@ -27,6 +27,9 @@ func copyWordBySendfile(target, source int) error {
 // copyWordByMapping lets the kernel load from the mapping, so that an I/O error raises no SIGBUS.
 func copyWordByMapping(target, source int) error {
 	mapping, err := unix.Mmap(source, 0, history.WordSize, unix.PROT_READ, unix.MAP_SHARED)
+	if errors.Is(err, unix.ENODEV) { // Before Linux 6.6. A private mapping without stores has the same pages.
+		mapping, err = unix.Mmap(source, 0, history.WordSize, unix.PROT_READ, unix.MAP_PRIVATE)
+	}
 	if err != nil {
 		return err
 	}

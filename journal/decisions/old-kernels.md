@@ -1,0 +1,73 @@
+Status: built. It replaces the refusal of Linux 6.1 in [stock-kernels.md](../stock-kernels.md).
+
+# Kernels before Linux 6.6
+
+## Problem
+
+A node refused any kernel without five features, the newest of Linux 6.6. Sites that run pipelines have RHEL or Rocky 9 (5.14), Ubuntu 22.04 (5.15) or Debian 12 (6.1).
+
+## What a node relies on
+
+The columns come from the sources of 6.1.197 and 5.15.227, and from the user headers of RHEL 9.5 (5.14.0-503.40.1). "?" means that headers do not show it.
+Distributions backport single features: Debian's 6.1 has two of 6.5 and 6.10, and RHEL reports FUSE 7.36 with flags of 7.38.
+
+| Feature | Linux | 6.1 | 5.15 | RHEL | Probe | Without it |
+|---|---|---|---|---|---|---|
+| `fsopen`, `move_mount`, `open_tree`; `FUSE_EXPLICIT_INVAL_DATA` | 5.2 | Yes | Yes | Yes | The call | No mount |
+| `pidfd_getfd`; `LOOP_CONFIGURE`, `STATX_MNT_ID`; `close_range`; `mount_setattr` | 5.6; 5.8; 5.9; 5.12 | Yes | Yes | Yes | Older than the next two | |
+| `FUSE_HANDLE_KILLPRIV_V2` | 5.11 | Yes | Yes | Yes | INIT | No mount: a write could leave a setuid bit |
+| `FUSE_SETXATTR_EXT` | 5.13 | Yes | Yes | Yes | INIT | No mount: an ACL could leave a setgid bit |
+| `FOPEN_NOFLUSH` | 5.16 | Yes | No | Yes | None | The probes that need it look for dirty pages, which such a kernel cannot have |
+| The group's exit status in `/proc/PID/stat` | 5.17 | Yes | No | ? | None | Without a quorum, a caller that is killed within `close` stays until that returns |
+| `FUSE_TMPFILE` | 6.1 | Yes | No | No | None | The kernel gives `EOPNOTSUPP`, on which `tmpfile(3)` and Python use a name |
+| `FUSE_CREATE_SUPP_GROUP` | 6.3 | No | No | Yes | INIT | The groups come from `/proc` alone |
+| `FUSE_HAS_EXPIRE_ONLY` | 6.5 | Yes | No | Yes | INIT | No name is cached |
+| `MOVE_MOUNT_BENEATH` | 6.5 | No | No | No | A call without descriptors | The new mount covers the dead one |
+| `cachestat` | 6.5 | No | No | Yes | A call without a descriptor | Each change writes the stores to mappings back, to give them their time |
+| `FUSE_DIRECT_IO_ALLOW_MMAP` | 6.6 | No | No | No | INIT | The kernel gives `ENODEV` for `MAP_SHARED` |
+| `RWF_NOAPPEND` | 6.9 | No | No | No | None | The kernel gives `EOPNOTSUPP` |
+| Queue entries of io_uring that another process can read | 6.10 | Yes | No | ? | The read | `EOPNOTSUPP` before any effect, for each transfer that the node [must identify](identified-callers.md) |
+| `PROCMAP_QUERY` | 6.11 | No | No | No | The ioctl | The text of `maps` |
+| Writeback without copies | 6.16 | No | No | No | INIT's minor version | [Probes](../mapped-pages.md), if there are shared mappings |
+| `FUSE_SYNCFS` for `fuseblk` | 6.18 | No | No | No | The release | [A dirty page](syncfs.md), which works on all |
+
+The node also needs `CONFIG_STACKTRACE` and `CONFIG_CROSS_MEMORY_ATTACH`, and three fixes that no probe can show. Both sources have them, and the change log of RHEL 9.2 lists the first two:
+
+- The VFS strips the setgid bit of a new file (6.0).
+- `fallocate` always takes the inode's lock (6.1).
+- An interrupted revalidation keeps its dentry (6.5).
+
+So the manual asks for a kernel with current updates. RHEL's source could not be had, and its kernel was not run.
+
+## Shared mappings
+
+| Option | Verdict |
+|---|---|
+| Open files through the page cache on such kernels | Not built. A `read` of cached pages sends no request, so a paused node would break promise 2 |
+| The same for read-only descriptors, with `FUSE_AUTO_INVAL_DATA` | Not built. OPEN does not tell whether a mapping follows, so every reader would use a second data path, with its own proof |
+| **Keep direct I/O, and let the kernel refuse** | Chosen. `fuse_file_mmap` fails before any request. The node names the affected programs in its log |
+
+Older kernels do not drop pages around a direct write. The node already did that itself, so private mappings follow local and remote changes.
+
+## A dead mount without MOVE_MOUNT_BENEATH
+
+| Option | Verdict |
+|---|---|
+| Unmount, then mount | Not built. In between, programs write to the local directory |
+| Mount on top, and then unmount the lower one through a descriptor | Impossible: `umount2` follows the path to the top mount |
+| Always mount on top | Not built. A node that keeps crashing would add a mount and a loop device each time |
+| **Keep one dead mount at the bottom, and replace the one above it** | Chosen. Between those two calls, the bottom one fails each access |
+
+A node removes the covered mount at its exit, also after an outside `umount`. With `--keep-mount` that is the reservation of the mount point, which stays.
+
+## Names without FUSE_EXPIRE_ONLY
+
+The plain notification calls `d_invalidate`, which detaches the mounts below a directory, such as a container's. So no name gets a timeout, and none has to be withdrawn.
+The notification is also the proof that a rename has released its directory's lock. For that the node sends the name `/`, which takes the lock and matches nothing.
+
+## Tests
+
+Both kernels ran in QEMU with `icount`: Debian's 6.1.0-61, and a small configuration of 5.15.227 from a public fork of the stable tree. That is not Ubuntu's build.
+
+`TestRandomFaults` passed on both, with the bundled store, 3 mounts, an eighth of the usual rate and 60 s of faults: 6,684 operations and 22 faults on 6.1, and 6,470 and 21 on 5.15.
+Its reads through a mapping use `MAP_PRIVATE` there.

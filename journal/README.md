@@ -26,6 +26,8 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The NBD server does its own I/O](decisions/nbd-server.md)
 - [Large reads beside publishing, and slow disk servers](decisions/slow-stripes.md)
 - [A commit on a network](decisions/network-commit.md)
+- [Kernels before Linux 6.6](decisions/old-kernels.md)
+- [A fence for Ceph RBD](decisions/rbd-fence.md)
 - [One process for each test](decisions/one-process-for-each-test.md)
 - [The hand-written gRPC](decisions/own-grpc.md)
 - [The watchdog drops the pages of a paused or dead node](decisions/pages-of-a-paused-or-dead-node.md)

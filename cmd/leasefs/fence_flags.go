@@ -20,10 +20,10 @@ func addFenceFlags(command *cobra.Command) *fenceFlags {
 	values := &fenceFlags{}
 	flags := command.Flags()
 	flags.StringVar(&values.config.Method, "fence", "",
-		"fence `method`: file, reservation or agent (default: agent with --fence-agent, reservation for a block device, otherwise file)")
+		"fence `method`: file, reservation, rbd or agent (default: agent with --fence-agent, rbd for a Ceph image, reservation for another block device, otherwise file)")
 	flags.StringVar(&values.config.Agent, "fence-agent", "", "`path` of a ClusterLabs fence agent")
-	flags.StringArrayVar(&values.agentOptions, "fence-option", nil, "`name=value` for the fence agent; repeatable")
-	flags.DurationVar(&values.config.AgentTimeout, "fence-timeout", fence.DefaultAgentTimeout, "timeout of one call of the fence agent")
+	flags.StringArrayVar(&values.agentOptions, "fence-option", nil, "`name=value` for the fence agent, or for ceph and rbd; repeatable")
+	flags.DurationVar(&values.config.AgentTimeout, "fence-timeout", fence.DefaultAgentTimeout, "timeout of one call of the fence agent, ceph or rbd")
 	flags.BoolVar(&values.config.SkipLogicalUnitReset, "fence-skip-reset", false,
 		"do not reset a SCSI disk after a preemption; unsafe on Linux LIO and on appliances built on it")
 	return values

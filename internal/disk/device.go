@@ -21,6 +21,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/aligned"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/disk/rbd"
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
@@ -87,6 +88,17 @@ func Open(path string) (*Device, error) {
 	if strings.HasPrefix(path, remotePrefix) {
 		return openRemote(path)
 	}
+	path, err := rbd.ResolveBase(path)
+	if err != nil {
+		return nil, fmt.Errorf("open disk: %w", err)
+	}
+	return openLocal(path)
+}
+
+// OpenDerivedMapping opens mapping itself, for which Open would select the base.
+func OpenDerivedMapping(mapping rbd.Mapping) (*Device, error) { return openLocal(mapping.GetPath()) }
+
+func openLocal(path string) (*Device, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("open disk %q: %w", path, errors.Unwrap(err))

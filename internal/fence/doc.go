@@ -30,6 +30,11 @@
 // Under multipath, a node registers a new path within a second. Hosts are told apart by name, firmware UUID and MAC addresses. A node
 // refuses to mount with the initiator name of another member, or of a fenced host, which may only be paused.
 //
+// # RBD
+//
+// Each incarnation maps the Ceph image once more, with a client of its own, and writes only through that mapping. The fencer adds
+// the client's address to the blocklist for 20 years, and then reads from each placement group, which makes its OSD fetch that entry.
+//
 // # Agent
 //
 // A node calls "on" for itself before it writes, and "off" for a victim, with the node's name as plug. It confirms each result with

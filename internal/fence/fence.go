@@ -17,6 +17,7 @@ const (
 	MethodFile        = "file"
 	MethodReservation = "reservation"
 	MethodAgent       = "agent"
+	MethodRBD         = "rbd"
 )
 
 var (
@@ -30,15 +31,15 @@ var (
 // Config selects and configures a fence method.
 type Config struct {
 	// Method is one of the Method constants. If it is empty, New selects MethodAgent if Agent is set,
-	// MethodReservation for a block device, and MethodFile for a regular file.
+	// MethodRBD for a Ceph image, MethodReservation for another block device, and MethodFile for a regular file.
 	Method string
 	// NodeName is the name by which the fence agent knows this node.
 	NodeName string
 	// Agent is the path or command name of a ClusterLabs fence agent.
 	Agent string
-	// AgentOptions are passed to every invocation of Agent.
+	// AgentOptions are passed to every invocation of Agent, or of Ceph's programs.
 	AgentOptions map[string]string
-	// AgentTimeout limits one invocation of Agent. Zero selects DefaultAgentTimeout.
+	// AgentTimeout limits one such invocation. Zero selects DefaultAgentTimeout.
 	AgentTimeout time.Duration
 	// SkipLogicalUnitReset omits the reset that follows each preemption on a SCSI disk, so that a
 	// fence does not abort the commands of other nodes. It is off by default because Linux LIO, on
@@ -80,7 +81,7 @@ type Writer interface {
 // New returns the fence method that config selects for device, which holds volume.
 func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 	name := config.SelectMethod(device)
-	if name != MethodAgent && (config.Agent != "" || len(config.AgentOptions) > 0) {
+	if name != MethodAgent && (config.Agent != "" || (len(config.AgentOptions) > 0 && name != MethodRBD)) {
 		return nil, fmt.Errorf("a fence agent or its options are configured, but the fence method is %q", name)
 	}
 	if name != MethodAgent && device.IsRemote() {
@@ -93,18 +94,22 @@ func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 		return newReservationMethod(config, device)
 	case MethodAgent:
 		return newAgentMethod(config, device, volume)
+	case MethodRBD:
+		return newRBDMethod(config, device)
 	default:
-		return nil, fmt.Errorf("unknown fence method %q: expected %q, %q or %q", name, MethodFile, MethodReservation, MethodAgent)
+		return nil, fmt.Errorf("unknown fence method %q: expected %q, %q, %q or %q", name, MethodFile, MethodReservation, MethodRBD, MethodAgent)
 	}
 }
 
 // SelectMethod returns the name of the method that New uses for device.
 func (config Config) SelectMethod(device *disk.Device) string {
-	switch {
+	switch _, isImage := findMapping(device); {
 	case config.Method != "":
 		return config.Method
 	case config.Agent != "":
 		return MethodAgent
+	case isImage:
+		return MethodRBD
 	case device.IsBlockDevice():
 		return MethodReservation
 	default:

@@ -54,5 +54,8 @@ func (identity Identity) String() string {
 	if target, err := decodeIdentity[agentTarget](MethodAgent, identity); err == nil {
 		return target.String()
 	}
+	if target, err := decodeIdentity[rbdTarget](MethodRBD, identity); err == nil {
+		return target.String()
+	}
 	return fmt.Sprintf("unknown (%q)", []byte(identity))
 }

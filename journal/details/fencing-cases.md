@@ -29,9 +29,14 @@ Data goes through the multipath device, and reservation commands through each pa
 The disk identifies a host by its NVMe host ID (`/etc/nvme/hostid`), iSCSI initiator name or Fibre Channel
 port name. A node refuses to mount if a member on another host has one of its names, or if a path carries
 the key of another host's node. It also refuses the names of a fenced host, which may only be paused, until
-that host has joined again. Give each host its own name.
+that host has joined again. Give each host its own name. A path added later under another host's name escapes the fence until the node notices.
+On transports without names, such as SAS, a host without a key cannot mount until all fenced hosts have rejoined or are released with `--force`.
+
+To move a name to new hardware, unmount first. After a crash, let another host fence the old node, then run `leasefs fence NODE --force`. If no other host has the disk, also clear the keys with `sg_persist` or `nvme resv-release`.
 
 ## Agents
+
+Volumes with the same agent, options and node name share one switch, so none rejoins while such a node is paused. They must run as one user and share `/run/lock`.
 
 The agent reads the options, `action`, `plug` and `nodename` (both the node's name) from standard input.
 A node calls `on` for itself before it writes, and `off` for a victim. Each result is confirmed with

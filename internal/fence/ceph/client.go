@@ -1,0 +1,138 @@
+// Package ceph runs the programs ceph and rbd for the fence of one image, and computes the placement groups of its objects.
+package ceph
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/disk/rbd"
+)
+
+const (
+	// blocklistLifetime replaces the default of an hour, after which a host that was paused could write again.
+	blocklistLifetime = 20 * 365 * 24 * time.Hour
+	timeLayout        = "2006-01-02T15:04:05.999999Z0700"
+	errorOutputLimit  = 1024
+)
+
+// addressPattern excludes the nonce 0, which stands for all clients of a host.
+var addressPattern = regexp.MustCompile(`^[0-9a-f.:\[\]]+:0/[1-9][0-9]*$`)
+
+// Client is safe for concurrent use.
+type Client struct {
+	base    rbd.Mapping
+	options []string
+	timeout time.Duration
+}
+
+// NewClient returns a client for the image of base. Each of options becomes --name=value, and timeout limits one call of a program.
+func NewClient(base rbd.Mapping, options map[string]string, timeout time.Duration) (*Client, error) {
+	c := &Client{base: base, timeout: timeout}
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		c.options = append(c.options, "--"+name+"="+options[name])
+	}
+	for _, program := range []string{"ceph", "rbd"} {
+		if _, err := exec.LookPath(program); err != nil {
+			return nil, fmt.Errorf("the rbd fence needs the package ceph-common: %w", err)
+		}
+	}
+	return c, nil
+}
+
+// CheckAddress returns an error unless address names exactly one client.
+func CheckAddress(address string) error {
+	if !addressPattern.MatchString(address) || strings.HasPrefix(address, "0.0.0.0:") || strings.HasPrefix(address, "[::]:") {
+		return fmt.Errorf("invalid Ceph client address %q, expected IP:0/NONCE", address)
+	}
+	return nil
+}
+
+func (c *Client) runProgram(ctx context.Context, program string, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.timeout, fmt.Errorf("timeout after %s", c.timeout))
+	defer cancel()
+	command := exec.CommandContext(ctx, program, slices.Concat(c.options, arguments)...)
+	var errorOutput bytes.Buffer
+	command.Stderr, command.WaitDelay = &errorOutput, time.Second
+	output, err := command.Output()
+	if err == nil {
+		return output, nil
+	} else if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	tail := bytes.TrimSpace(errorOutput.Bytes()[max(0, errorOutput.Len()-errorOutputLimit):])
+	return nil, fmt.Errorf("%s %s: %w (output %q)", program, strings.Join(arguments, " "), err, tail)
+}
+
+func runQuery[Result OSDMap | Layout](ctx context.Context, c *Client, program string, arguments ...string) (result Result, err error) {
+	output, err := c.runProgram(ctx, program, append(arguments, "--format=json")...)
+	if err != nil {
+		return result, err
+	} else if err := json.Unmarshal(output, &result); err != nil {
+		return result, fmt.Errorf("decode the output of %s %s: %w", program, strings.Join(arguments, " "), err)
+	}
+	return result, nil
+}
+
+func (c *Client) getImageArguments() []string {
+	pool, namespace, image := c.base.GetNames()
+	return []string{"--pool", pool, "--namespace", namespace, "--image", image}
+}
+
+// Map creates a derived mapping. It does not wait for udev. The caller must check the image, because its name can have changed.
+func (c *Client) Map(ctx context.Context, mapOptions ...string) (rbd.Mapping, error) {
+	mapOptions = append(mapOptions, "noudev", c.base.GetDerivingOption())
+	output, err := c.runProgram(ctx, "rbd", append([]string{"device", "map", "--device-type", "krbd", "--options", strings.Join(mapOptions, ",")}, c.getImageArguments()...)...)
+	if err != nil {
+		return 0, err
+	}
+	mapping, isFound := rbd.FindMapping(string(bytes.TrimSpace(output)))
+	if !isFound {
+		return 0, fmt.Errorf("rbd device map printed %q, which is no RBD device in this process's /dev", output)
+	}
+	return mapping, nil
+}
+
+// Blocklist returns once the monitors have committed the entry of address. An OSD can learn of it much later.
+func (c *Client) Blocklist(ctx context.Context, address string) error {
+	_, err := c.runProgram(ctx, "ceph", "osd", "blocklist", "add", address, fmt.Sprint(int64(blocklistLifetime.Seconds())))
+	return err
+}
+
+// OSDMap is the output of "ceph osd dump".
+type OSDMap struct {
+	ClusterID string `json:"fsid"`
+	// Modified and the values of Blocklist, which are times of expiry, are from the monitors' clocks.
+	Modified  string            `json:"modified"`
+	Blocklist map[string]string `json:"blocklist"`
+	Pools     []Pool            `json:"pools"`
+}
+
+// ReadOSDMap returns the latest map.
+func (c *Client) ReadOSDMap(ctx context.Context) (OSDMap, error) {
+	return runQuery[OSDMap](ctx, c, "ceph", "osd", "dump")
+}
+
+// IsBlocklistedForGood reports whether the entry of address lasts for at least half of blocklistLifetime.
+func (m OSDMap) IsBlocklistedForGood(address string) bool {
+	now, nowErr := time.Parse(timeLayout, m.Modified)
+	expiry, expiryErr := time.Parse(timeLayout, m.Blocklist[address])
+	return nowErr == nil && expiryErr == nil && expiry.Sub(now) > blocklistLifetime/2
+}
+
+// ReadLayout returns the layout of the image that has the name of the base mapping.
+func (c *Client) ReadLayout(ctx context.Context) (Layout, error) {
+	layout, err := runQuery[Layout](ctx, c, "rbd", append([]string{"info"}, c.getImageArguments()...)...)
+	pool, namespace, _ := c.base.GetNames()
+	if layout.Namespace = namespace; layout.DataPool == "" {
+		layout.DataPool = pool
+	}
+	return layout, err
+}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
@@ -87,9 +88,7 @@ func (m *descriptorMatcher) areOtherHandles(thread uint32, numbers []int) bool {
 			} else if err != nil {
 				return err
 			}
-			var isOther bool
-			m.server.lostLocks.killer.ProbeAndClose(duplicate, func(handle uint64, isKnown bool) { isOther = isKnown && handle != m.handle })
-			if !isOther || ctx.Err() != nil {
+			if !m.probeAndClose(duplicate) || ctx.Err() != nil {
 				return unix.EEXIST
 			}
 		}
@@ -97,6 +96,18 @@ func (m *descriptorMatcher) areOtherHandles(thread uint32, numbers []int) bool {
 	})
 	exit()
 	return err == nil
+}
+
+// probeAndClose requires an isolated thread. It reports whether duplicate is known to have another handle.
+func (m *descriptorMatcher) probeAndClose(duplicate int) (isOther bool) {
+	var status unix.Statx_t
+	err := unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
+	if err == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) != m.server.device.Number { // The number has been reused since the scan.
+		_, _ = childcall.Syscall(unix.SYS_CLOSE, uintptr(duplicate))
+		return true
+	}
+	m.server.lostLocks.killer.ProbeAndClose(duplicate, func(handle uint64, isKnown bool) { isOther = isKnown && handle != m.handle })
+	return isOther
 }
 
 // descriptorProbes has the inode of each running areOtherHandles. Its duplicate delays the RELEASE of another handle, and with that

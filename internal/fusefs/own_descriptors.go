@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -68,7 +70,7 @@ func (m *descriptorMatcher) areOtherHandles(thread uint32, numbers []int) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), descriptorProbeTimeout)
 	defer cancel()
 	inode, _ := m.file.Identify()
-	defer m.descriptorProbes.add(inode)()
+	finish := sync.OnceFunc(m.descriptorProbes.add(inode))
 	// duplicator is the probing thread while it duplicates a descriptor.
 	var duplicator atomic.Uint32
 	go func() {
@@ -80,26 +82,33 @@ func (m *descriptorMatcher) areOtherHandles(thread uint32, numbers []int) bool {
 	}()
 	process := m.server.proc.ReadProcessID(thread)
 	exit, err := runOnIsolatedThread(ctx, func() error {
+		defer finish()
 		for _, number := range numbers {
-			duplicator.Store(uint32(unix.Gettid()))
+			if duplicator.Store(uint32(unix.Gettid())); ctx.Err() != nil {
+				return ctx.Err()
+			}
 			duplicate, err := lockholder.DuplicateThreadDescriptor(process, thread, number)
 			if duplicator.Store(0); errors.Is(err, unix.EBADF) {
 				continue
 			} else if err != nil {
 				return err
 			}
-			if !m.probeAndClose(duplicate) || ctx.Err() != nil {
+			if !m.probeAndClose(duplicate) {
 				return unix.EEXIST
 			}
 		}
 		return nil
 	})
-	exit()
+	// After a timeout, closes keep waiting for a probe that has a duplicate, but not for one that can be waiting for them.
+	if exit(); err == nil || !errors.Is(err, ctx.Err()) || duplicator.Load() != 0 {
+		finish()
+	}
 	return err == nil
 }
 
 // probeAndClose requires an isolated thread. It reports whether duplicate is known to have another handle.
 func (m *descriptorMatcher) probeAndClose(duplicate int) (isOther bool) {
+	hook.Pause(hook.BeforeDescriptorProbe)
 	var status unix.Statx_t
 	err := unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
 	if err == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) != m.server.device.Number { // The number has been reused since the scan.
@@ -125,11 +134,11 @@ func (p *descriptorProbes) add(inode uint64) (finish func()) {
 	}
 }
 
-// waitForInode takes at most descriptorProbeTimeout.
-func (p *descriptorProbes) waitForInode(inode uint64) {
+// waitForInode returns early if ctx ends.
+func (p *descriptorProbes) waitForInode(ctx context.Context, inode uint64) {
 	for finished, probed := range p.inodes.Clone() {
 		if probed == inode {
-			<-finished
+			_ = waitForChannel(ctx, finished) // The close must go on in any case.
 		}
 	}
 }

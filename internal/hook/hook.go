@@ -25,6 +25,7 @@ const (
 	AfterCallerAttach     Name = "after-caller-attach"
 	BeforeHolderSearch    Name = "before-holder-search"
 	DuringHolderSearch    Name = "during-holder-search"
+	BeforeDescriptorProbe Name = "before-descriptor-probe"
 	BeforeCachingReply    Name = "before-caching-reply"
 	BeforeEarlyReadReply  Name = "before-early-read-reply"
 	BeforeRecall          Name = "before-recall"

@@ -78,7 +78,20 @@ Two announcements lasted from the return of a `close` until the commit that foll
 | Remember the number of each handle's descriptor from its last call, until its FLUSH | Rejected on paper: another thread can have freed that number without having sent its FLUSH yet, and a `dup` can have reused it. That would miss a mark |
 | **Duplicate the descriptor with `pidfd_getfd`, and see which handle its `F_OFD_GETLK` has** | Built. It runs only if the process or an ancestor has opened a second handle with that access mode |
 
-The duplicate delays the RELEASE of the other handle, and so the end of its `flock`. Each close of that inode therefore waits for running probes.
+The duplicate delays the RELEASE of the other handle, and so the end of its `flock`. Each close of that inode therefore waits until the duplicate is closed.
+
+Four threads made concurrent writes, stores, loads, appends and `sendfile` calls on each of 50 files, with all RELEASE handlers blocked, and the node was then killed.
+342 of 400 files were marked before, and 1 of 400 after. A probe had taken a descriptor number that another file had reused for a duplicate, which is the likely cause: without that, 0 of 1,600 were marked.
+
+The cost, in ms for each cycle, was measured alternately with the parent commit on a machine with a load of 50 to 80. The noise exceeds most differences.
+
+| Cycle | Before | After |
+|---|---|---|
+| Open, append, close | 1.7; 4.4; 3.5 | 1.8; 5.9; 5.2 |
+| The same from 8 threads | 1.1; 3.3; 2.6 | 1.2; 2.1; 2.0 |
+| The same beside a second descriptor | 2.0; 6.5; 5.8 | 4.9; 6.5; 6.6 |
+| `echo >> log` in a shell that has the log open | 1.6; 6.0; 3.9 | 5.3; 6.9; 7.0 |
+| Open, map, store, unmap, close | 2.8; 11.3; 6.5 | 5.0; 7.4; 7.7 |
 
 ### What remains
 

@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -223,30 +222,31 @@ func TestExecutionClosesAFileThatIsOpenTwice(t *testing.T) {
 	testfs.RequireContent(t, b+"/log", strings.Repeat("x", 20))
 }
 
-// A probe's duplicate must not keep the lock of a descriptor that another thread closes.
-func TestCloseEndsAFlockBesideProbesOfItsDescriptor(t *testing.T) {
+// A probe's duplicate must not keep the lock of a descriptor that another thread closes, even after the probe's timeout.
+func TestCloseEndsAFlockBesideAProbeOfItsDescriptor(t *testing.T) {
 	t.Parallel()
-	_, a, b := startClusterWithTarget(t)
-	contender := testfs.OpenFile(t, b+"/target", unix.O_RDONLY)
-	testfs.RepeatDuring(t, func() error {
-		descriptor, err := unix.Open(a+"/target", unix.O_WRONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		_, err = unix.Write(descriptor, []byte("new"))
-		return errors.Join(err, unix.Close(descriptor))
-	}, func() error {
-		for range 300 {
-			holder, err := unix.Open(a+"/target", unix.O_WRONLY|unix.O_CLOEXEC, 0)
-			if err == nil {
-				err = errors.Join(unix.Flock(holder, unix.LOCK_EX), unix.Close(holder))
-			}
-			if err := cmp.Or(err, unix.Flock(int(contender.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.Flock(int(contender.Fd()), unix.LOCK_UN)); err != nil {
-				return err
-			}
-		}
-		return nil
+	hookDirectory := t.TempDir()
+	hookPath := filepath.Join(hookDirectory, "all", string(hook.BeforeDescriptorProbe))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o755))
+	testfs.WriteFile(t, hookPath, "block")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	testfs.WriteFile(t, cluster.GetMount(1, "file"), "old")
+	contender, holder := testfs.OpenFile(t, cluster.GetMount(1, "file"), unix.O_RDONLY), testfs.OpenFile(t, cluster.GetMount(0, "file"), unix.O_WRONLY)
+	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	writer := testfs.OpenFile(t, cluster.GetMount(0, "file"), unix.O_WRONLY)
+	testfs.WriteAt(t, writer, 0, "new")
+	results := make(chan error, 2)
+	go func() { results <- writer.Close() }()
+	harness.WaitUntil(t, "the probe", func() bool {
+		reached, _ := filepath.Glob(filepath.Join(hookDirectory, "*.reached"))
+		return len(reached) > 0
 	})
+	go func() {
+		results <- errors.Join(holder.Close(), unix.Flock(int(contender.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	}()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, os.Remove(hookPath))
+	require.NoError(t, errors.Join(<-results, <-results))
 }
 
 func TestCrashFailsNoReaderOfALogThatNodesAppendToInTurn(t *testing.T) {

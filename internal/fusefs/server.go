@@ -85,6 +85,7 @@ type Server struct {
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
 	vmpause.Start()
+	procinfo.GrowOwnDescriptorTable()
 	return &Server{proc: procinfo.Host, callers: callerGate{proc: procinfo.Host}, ready: make(chan struct{})}
 }
 

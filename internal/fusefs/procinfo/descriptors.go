@@ -5,6 +5,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // GetDescriptorPath returns a path that leads to the open file of a thread's descriptor.
@@ -43,4 +45,17 @@ func listDescriptors(directory string) (descriptors []int, err error) {
 		}
 	}
 	return descriptors, err
+}
+
+// GrowOwnDescriptorTable makes room for all cached files. In a process with threads, an open that doubles the table
+// waits for an RCU grace period, which stops a node with one processor for tens of milliseconds. The table never shrinks.
+func GrowOwnDescriptorTable() {
+	const length = 2 * maxCachedInfoFiles
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)           // Each failure only leaves the table as it is.
+	file, _ := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0) // The close of a duplicate of another file could send a FLUSH.
+	defer unix.Close(file)
+	if duplicate, err := unix.FcntlInt(uintptr(file), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, length))-1); err == nil {
+		_ = unix.Close(duplicate)
+	}
 }

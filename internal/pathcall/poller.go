@@ -40,7 +40,10 @@ func (s *Server) runPoller() {
 		case <-s.lifetime.Done():
 			return
 		}
-		for c := s.polled.Load(); s.pollOnce(c); runtime.Gosched() {
+		for c := s.polled.Load(); s.pollOnce(c); {
+			if eventloop.HasOneProcessor() { // With several, this would wake a thread.
+				runtime.Gosched()
+			}
 		}
 	}
 }

@@ -48,6 +48,7 @@ type Cache struct {
 	avoidsLocks        atomic.Bool
 	timeLeases         timeLeaseRenewal
 	prefetchRefusals   [kv.LeaseAlways + 1]refusalCounter
+	largeListings      largeListings
 }
 
 // New returns a Cache without locks. The caller runs RenewTimeLeases with each heartbeat.

@@ -2,23 +2,61 @@ package metacache
 
 import (
 	"context"
+	"sync"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
 )
 
-// cachedListing has all entries of a small directory at revision. It is current under a time lease whose
+// cachedListing has all entries of a directory with one page, at revision. It is current under a time lease whose
 // times are not newer, because every change of an entry's name or inode increases them.
 type cachedListing struct {
 	page     dirpage.Page
 	revision int64
 }
 
+const (
+	// largeListingShare is the inverse of the share of the memory limit for largeListings.
+	largeListingShare = 32
+	// listingOverheadBytes covers the inode of a directory, which largeListings keeps in memory after its eviction.
+	listingOverheadBytes = 2 << 10
+)
+
+// largeListings bounds the cached listings with over minReadAheadEntries, and drops the oldest first.
+type largeListings struct {
+	mutex     sync.Mutex
+	queue     []largeListing
+	byteCount int64
+}
+
+type largeListing struct {
+	directory *Inode
+	listing   *cachedListing
+}
+
+func (l largeListing) countBytes() int64 { return l.listing.page.CountBytes() + listingOverheadBytes }
+
+func (l *largeListings) add(added largeListing, limitBytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue, l.byteCount = append(l.queue, added), l.byteCount+added.countBytes()
+	for l.byteCount > limitBytes {
+		oldest := l.queue[0]
+		oldest.directory.times.listing.CompareAndSwap(oldest.listing, nil)
+		l.queue[0] = largeListing{}
+		l.queue, l.byteCount = l.queue[1:], l.byteCount-oldest.countBytes()
+	}
+}
+
 // cacheListing takes all entries of a directory whose children lock is held. An empty one is not cached, because it
 // can be removed without a recall of its time lease.
-func (n *Inode) cacheListing(entries []meta.Entry, revision int64) {
-	if len(entries) > 0 && len(entries) <= minReadAheadEntries {
-		n.times.listing.Store(&cachedListing{dirpage.NewPage(entries), revision})
+func (c *Cache) cacheListing(directory *Inode, entries []meta.Entry, revision int64) {
+	if len(entries) == 0 {
+		return
+	}
+	listing := &cachedListing{dirpage.NewPage(entries), revision}
+	if directory.times.listing.Store(listing); len(entries) > minReadAheadEntries {
+		c.largeListings.add(largeListing{directory, listing}, c.config.MemoryLimit/largeListingShare)
 	}
 }
 
@@ -45,7 +83,7 @@ func (c *Cache) FindCachedListing(ctx context.Context, directory *Inode) (entrie
 // NoteCompleteListing follows NoteListing if entries, which were read at revision, are all that directory has.
 func (c *Cache) NoteCompleteListing(directory *Inode, entries []meta.Entry, revision int64) {
 	if c.table.findHeldChildrenLock(directory.number) != nil {
-		directory.cacheListing(entries, revision)
+		c.cacheListing(directory, entries, revision)
 	}
 }
 

@@ -166,7 +166,7 @@ func (c *Cache) readEntriesAhead(ctx context.Context, directory *Inode, firstNam
 	entries := dirpage.DecodeEntries(snapshot.Results[0].Pairs)
 	c.RememberEntries(directory, entries, snapshot.Revision)
 	if following.Start == meta.EntryKey(directory.number, "") && !snapshot.Results[0].More {
-		directory.cacheListing(entries, snapshot.Revision)
+		c.cacheListing(directory, entries, snapshot.Revision)
 	}
 	directory.getScan().addBatch(entries)
 	return entries

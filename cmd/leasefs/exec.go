@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,13 @@ func newExecCommand() *cobra.Command {
 		Long: "Run a program and its descendants with a preloaded library, which passes stat, access, readlink, getxattr and listxattr\n" +
 			"to the node with their whole path. Results are those of the mount, which serves all other calls.",
 		Args: cobra.MinimumNArgs(1),
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
+			err := command.Root().PersistentPreRunE(command, arguments)
+			if errors.Is(err, os.ErrPermission) && !command.Flags().Changed(configFlagName) { // The machine's file can be only for root.
+				return nil
+			}
+			return err
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			program, err := exec.LookPath(arguments[0])
 			if err != nil {

@@ -21,3 +21,12 @@ func TestCommandPassesArgumentsAndStatus(t *testing.T) {
 	require.Equal(t, 7, result.ExitCode, result.Stderr)
 	require.Regexp(t, `^--help libm\.so\.6:`+directory+`/libleasefs-\S+\.so\n$`, result.Stdout)
 }
+
+func TestCommandIgnoresAConfigurationThatOnlyRootCanRead(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "cc", "setpriv")
+	testfs.RunScript(t, harness.CreateDirectory(t), `
+		cp "$1" leasefs; install -m 600 /dev/null private.yaml; install -d -o 65534 cache
+		LEASEFS_CONFIG=private.yaml XDG_CACHE_HOME=$PWD/cache TMPDIR=$PWD/cache setpriv --reuid=65534 --regid=65534 --clear-groups ./leasefs exec true
+		ls cache/leasefs/*.so`, harness.GetBinary(t))
+}

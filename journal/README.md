@@ -10,6 +10,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Owners, ACLs and directory renames are broadcast](decisions/broadcasts.md)
 - [Calls on the node's own mount in a child process](decisions/calls-in-a-child.md)
 - [Fewer and cheaper kernel requests](decisions/kernel-requests.md)
+- [Whole paths from unmodified programs](decisions/exec.md)
 - [Contention for the last free blocks](decisions/contended-blocks.md)
 - [The cost of recognizing a last close](decisions/cost-of-the-last-close.md) (open)
 - [A directory after another node has moved or removed it](decisions/directory-after-a-remote-move.md)

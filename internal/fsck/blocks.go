@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -78,80 +77,6 @@ func intersectBitmap(bitmap, other meta.Bitmap) {
 			bitmap[index] &= other[index]
 		}
 	}
-}
-
-// allocationState is the used blocks of the areas of one usage page, at one revision.
-type allocationState struct {
-	used blockSet
-	// versions has a number for each area with used blocks. It changes whenever a free is merged
-	// into that area, which must happen before a block is reused.
-	versions map[uint64]int64
-	// holdCount and heldBlocks are as in meta.MergeState, whose key had mergeRevision after they were counted.
-	holdCount, heldBlocks uint64
-	mergeRevision         int64
-}
-
-// readAllocationState combines bitmaps and logs as meta.MergeState describes, and checks the usage page.
-func (c *checker) readAllocationState(ctx context.Context, volume meta.Volume, pageIndex uint64) (allocationState, error) {
-	firstArea, endArea := pageIndex*meta.AreasPerUsagePage, (pageIndex+1)*meta.AreasPerUsagePage
-	snapshot, err := c.client.ReadAlone(ctx,
-		kv.Query{Span: kv.Span{Start: meta.ClassAreaBitmap.Key(firstArea), End: meta.ClassAreaBitmap.Key(endArea)}},
-		kv.Get(meta.ClassAreaUsage.Key(pageIndex)), kv.Get(meta.ClassMergeState.Key()),
-		kv.List(meta.ClassFreeLog.Key()), kv.List(meta.ClassAllocationLog.Key()), kv.List(meta.ClassSequence.Key()),
-		kv.Query{Span: meta.ClassSnapshotHold.GetSpan(), Limit: 1, KeysOnly: true})
-	if err != nil {
-		return allocationState{}, err
-	}
-	state := allocationState{used: newBlockSet(volume), versions: map[uint64]int64{}}
-	for _, pair := range snapshot.Results[0].Pairs {
-		if bitmap, err := volume.DecodeBitmap(pair); c.checkDecoded(pair, err) {
-			area := meta.GetKeyNumber(pair.Key, 0)
-			state.used.bitmaps[area], state.versions[area] = bitmap, pair.ModRevision
-		}
-	}
-	// The holds can exceed the size of one response. Each change to them rewrites the usage page.
-	occupied, holdCount, err := state.used.addHolds(ctx, c.client, kv.Span{Start: meta.ClassSnapshotHold.Key(firstArea), End: meta.ClassSnapshotHold.Key(endArea)})
-	if err != nil {
-		return allocationState{}, err
-	}
-	later, err := records.ReadKeys(ctx, c.client, meta.ClassAreaUsage.Key(pageIndex), meta.ClassMergeState.Key())
-	if err != nil {
-		return allocationState{}, err
-	}
-	state.holdCount, state.heldBlocks, state.mergeRevision = holdCount, occupied.countBlocks()-state.used.countBlocks(), later[1].ModRevision
-	if usagePair := snapshot.Results[1].GetFirst(); len(snapshot.Results[6].Pairs) == 0 {
-		c.checkUsagePage(pageIndex, usagePair, state.used)
-	} else if usagePair.ModRevision == later[0].ModRevision {
-		c.checkUsagePage(pageIndex, usagePair, occupied)
-	}
-	mergePair := snapshot.Results[2].GetFirst()
-	mergeState, _ := meta.DecodeMergeState(mergePair) // checkUsageTotal reports an error.
-	var earlyFrees, lateFrees []kv.Pair
-	for _, pair := range snapshot.Results[3].Pairs {
-		if pair.ModRevision <= mergeState.FreeBound {
-			earlyFrees = append(earlyFrees, pair)
-		} else {
-			lateFrees = append(lateFrees, pair)
-		}
-	}
-	applyLog := func(pairs []kv.Pair, isUsed bool) {
-		for _, pair := range pairs {
-			runs, err := volume.DecodeRuns(pair)
-			c.checkDecoded(pair, err)
-			for _, run := range runs {
-				if area := volume.GetArea(run.Block); area >= firstArea && area < endArea && (isUsed || !mergeState.IsMerged(run, pair.ModRevision)) {
-					if state.used.setRun(run, isUsed); state.versions[area] == 0 {
-						state.versions[area] = -1 - mergePair.ModRevision // The area has no stored bitmap.
-					}
-				}
-			}
-		}
-	}
-	applyLog(earlyFrees, false)
-	inline, _ := meta.DecodeInlineLogs(snapshot.Results[5].Pairs) // checkControlKeys reports corrupt values.
-	applyLog(append(snapshot.Results[4].Pairs, kv.Pair{Key: meta.ClassSequence.Key(), Value: meta.EncodeRuns(inline.Allocations)}), true)
-	applyLog(lateFrees, false)
-	return state, nil
 }
 
 // checkDecoded reports whether err is nil, and adds a violation for pair if not.

@@ -62,6 +62,7 @@ func startSpacePass(ctx context.Context, c *checker, previous *spacePass) (*spac
 	s.lastIncarnation, _ = meta.DecodeCounter(snapshot.Results[1].GetFirst().Value) // checkControlKeys reports an error.
 	c.checkUsageTotal(snapshot.Results[2].GetFirst(), snapshot.Results[3].Pairs)
 	mergePair, isUnchanged := snapshot.Results[2].GetFirst(), true
+	filtersByPage := map[uint64]*freeFilter{}
 	for pageIndex := uint64(0); pageIndex*meta.AreasPerUsagePage < volume.AreaCount; pageIndex++ {
 		state, err := c.readAllocationState(ctx, volume, pageIndex)
 		if err != nil {
@@ -69,11 +70,14 @@ func startSpacePass(ctx context.Context, c *checker, previous *spacePass) (*spac
 		}
 		maps.Copy(s.unreferenced.bitmaps, state.used.bitmaps)
 		maps.Copy(s.versions, state.versions)
+		filtersByPage[pageIndex] = state.pendingFrees
 		s.holdTotals.HoldCount += state.holdCount
 		s.holdTotals.HeldBlocks += state.heldBlocks
 		isUnchanged = state.mergeRevision == mergePair.ModRevision
 	}
-	if isUnchanged {
+	if err := c.removePendingFrees(ctx, s.unreferenced, filtersByPage); err != nil {
+		return nil, err
+	} else if isUnchanged {
 		c.checkHoldTotals(mergePair, s.holdTotals)
 	}
 	if previous != nil {
@@ -139,17 +143,33 @@ func (s *spacePass) finish(ctx context.Context) error {
 			areasByPage[area/meta.AreasPerUsagePage] = append(areasByPage[area/meta.AreasPerUsagePage], area)
 		}
 	}
+	filtersByPage, versionsByPage := map[uint64]*freeFilter{}, map[uint64]map[uint64]int64{}
 	for pageIndex, areas := range areasByPage {
 		state, err := s.readAllocationState(ctx, s.volume, pageIndex)
 		if err != nil {
 			return err
 		}
+		filtersByPage[pageIndex], versionsByPage[pageIndex] = state.pendingFrees, state.versions
+		for _, area := range areas {
+			intersectBitmap(s.unreferenced.bitmaps[area], state.used.bitmaps[area])
+		}
+	}
+	if err := s.removePendingFrees(ctx, s.unreferenced, filtersByPage); err != nil {
+		return err
+	}
+	for pageIndex, areas := range areasByPage {
+		versions := versionsByPage[pageIndex]
+		if filtersByPage[pageIndex] != nil { // Only an area that has kept its version until now has had all of its frees removed.
+			var err error
+			if versions, err = s.readVersions(ctx, pageIndex, areas); err != nil {
+				return err
+			}
+		}
 		for _, area := range areas {
 			bitmap := s.unreferenced.bitmaps[area]
-			intersectBitmap(bitmap, state.used.bitmaps[area])
 			switch blockCount := bitmap.CountUsed(); {
 			case blockCount == 0:
-			case state.versions[area] == s.versions[area]:
+			case versions[area] == s.versions[area]:
 				s.findings.add(KindLeak, meta.ClassAreaBitmap.Key(area), 0, fmt.Sprintf("%d blocks in area %d are recorded as used, but no file refers to them", blockCount, area))
 			default:
 				s.undecided.bitmaps[area] = bitmap

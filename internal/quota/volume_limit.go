@@ -164,7 +164,7 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	queries = append(queries, kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true}, kv.Get(meta.ClassMergeState.Key()),
 		kv.Get(meta.ClassVolume.Key()), kv.Get(getOrderKey()))
 	if readsFrees {
-		queries = append(queries, kv.List(meta.ClassFreeLog.Key()))
+		queries = append(queries, meta.GetFreeLogQuery())
 	}
 	logs, err := readLogs(ctx, t.incarnation.Client, queries...)
 	if err != nil {
@@ -188,7 +188,9 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	exact := exactUsage{counters: counters, memberCount: max(results[0].Count, 1), orderRevision: results[3].GetFirst().ModRevision}
 	exact.unreservedBlocks = int64(volume.CountBlocks()) - counters[meta.Account{}].Blocks - held.Blocks
 	if readsFrees {
-		exact.unmergedFreeBlocks = countLoggedBlocks(volume, space, results[4].Pairs)
+		if exact.unmergedFreeBlocks, err = t.countLoggedBlocks(ctx, volume, space, results[4], logs.revision); err != nil {
+			return exactUsage{}, err
+		}
 	}
 	if limit.hasSnapshots { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
 		held.OrphanBlocks = exact.unmergedFreeBlocks
@@ -198,14 +200,24 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	return exact, nil
 }
 
-func countLoggedBlocks(volume meta.Volume, space meta.MergeState, pairs []kv.Pair) (blockCount int64) {
-	for _, pair := range pairs {
+// countLoggedBlocks returns the unmerged frees at revision, at which space and firstPage were read. A longer log can lose
+// records to the merger during the scan, so it then adds the blocks that holds have gained since, some of which it counts twice.
+func (t *Tracker) countLoggedBlocks(ctx context.Context, volume meta.Volume, space meta.MergeState, firstPage kv.Result, revision int64) (blockCount int64, _ error) {
+	for pair, err := range meta.ScanFreeLog(ctx, t.incarnation.Client, firstPage) {
+		if err != nil {
+			return 0, err
+		}
 		runs, _ := volume.DecodeRuns(pair)
 		for _, run := range runs {
-			if !space.IsMerged(run, pair.ModRevision) {
+			if pair.ModRevision <= revision && !space.IsMerged(run, pair.ModRevision) {
 				blockCount += int64(run.Count)
 			}
 		}
 	}
-	return blockCount
+	if !firstPage.More {
+		return blockCount, nil
+	}
+	pair, err := t.incarnation.Client.ReadKey(ctx, meta.ClassMergeState.Key())
+	later, _ := meta.DecodeMergeState(pair)
+	return blockCount + max(int64(later.CountWithheldBlocks())-int64(space.CountWithheldBlocks()), 0), err
 }

@@ -195,6 +195,9 @@ func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.
 }
 
 func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	if strings.HasPrefix(name, aclXattrPrefix) {
+		o.server.state.NoteACLRead()
+	}
 	if err := o.server.xattrBarriers.WaitForRemoval(interruption(cancel), header.Pid, o.getInode(header.NodeId)); err != nil {
 		return 0, toStatus(err)
 	}

@@ -14,7 +14,10 @@ import (
 
 // The kernel drops a file's cached ACL at each GETATTR and revalidation, but not if a LOOKUP finds it under a new name.
 
-const accessACLXattr = "system.posix_acl_access"
+const (
+	aclXattrPrefix = "system.posix_acl_"
+	accessACLXattr = aclXattrPrefix + "access"
+)
 
 var aclHashSeed = maphash.MakeSeed()
 

@@ -187,7 +187,7 @@ func (s *Server) importHandles(state *State) error {
 		}
 		file := &openFile{
 			Handle: o.fs.ImportHandle(exported.Handle, exported.IsExecuting),
-			state:  s.state.Add(index, exported.Handle.Inode, exported.Handle.Options.IsWritable),
+			state:  s.state.Add(index, exported.Handle.Inode, exported.Handle.Options.IsWritable, exported.Handle.Options.PID),
 		}
 		file.descriptors.Import(exported.DescriptorHolders, s.device.Number, exported.Handle.Inode)
 		file.hasRequestedLock.Store(exported.HasRequestedLock)

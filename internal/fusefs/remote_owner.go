@@ -89,9 +89,13 @@ func (s *Server) ListFiles(ctx context.Context) (inodes []uint64) {
 	if waitForChannel(ctx, s.ready) != nil {
 		return nil
 	}
-	var nodes map[uint64]bool
+	nodes := map[uint64]bool{}
 	exit, err := runOnIsolatedThread(ctx, func() error {
-		nodes = s.proc.ListUsedNodes(s.device.Number, true)
+		for _, process := range s.proc.ListProcesses() {
+			for _, node := range s.proc.ListUsedNodes(process, s.device.Number, true) {
+				nodes[node] = true
+			}
+		}
 		return nil
 	})
 	if exit(); err != nil {

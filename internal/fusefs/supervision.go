@@ -22,7 +22,9 @@ func (s *Server) startWatchdog(mountPoint string, incarnation uint64, isStandby 
 	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {
 		return err
 	}
-	s.state.SetStandby(isStandby)
+	if s.state.SetStandby(isStandby); isStandby {
+		s.state.NoteACLRead() // The predecessor may have answered one.
+	}
 	s.state.SetIncarnation(incarnation)
 	s.state.SetVolume(s.Volume.UUID)
 	s.device.SetRequestLog(s.state.GetRequestLog())

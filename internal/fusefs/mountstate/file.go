@@ -19,6 +19,7 @@ type slot struct {
 	isDescriptionTheOwner atomic.Bool
 	isWritable            atomic.Bool
 	exposure              atomic.Uint32
+	opener                atomic.Uint32
 	sizeReplies           atomic.Uint64
 	// requesters ends at the first 0.
 	requesters [maxRequesterCount]atomic.Uint32
@@ -28,6 +29,8 @@ type slot struct {
 type File struct {
 	Handle, Inode uint64
 	IsWritable    bool
+	// Opener is the thread that has opened the file, or 0. It is only a hint for a search of its descriptors.
+	Opener uint32
 	// IsDescriptionTheOwner means that each process which shares the description holds its locks, as for flock and OFD locks. It
 	// is also set if over maxRequesterCount processes have taken fcntl locks through it.
 	IsDescriptionTheOwner bool
@@ -47,7 +50,7 @@ func (f File) IsLocked() bool { return f.IsDescriptionTheOwner || len(f.Requeste
 func (s *slot) read(handle uint64) File {
 	file := File{
 		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(), Exposure: s.getExposure(),
-		IsWritable: s.isWritable.Load(), sizeReplies: s.sizeReplies.Load(),
+		IsWritable: s.isWritable.Load(), Opener: s.opener.Load(), sizeReplies: s.sizeReplies.Load(),
 		IsDescriptionTheOwner: s.isDescriptionTheOwner.Load(), LockedAt: time.Duration(s.lockedAt.Load()),
 	}
 	for index := 0; index < len(s.requesters) && s.requesters[index].Load() != 0; index++ {
@@ -84,12 +87,13 @@ type Entry struct {
 }
 
 // Add records an open file, before the kernel learns of handle. It follows Reserve.
-func (s *State) Add(handle, inode uint64, isWritable bool) Entry {
+func (s *State) Add(handle, inode uint64, isWritable bool, opener uint32) Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastSerial++
 	s.shared.slots[handle].serial.Store(s.lastSerial)
 	s.shared.slots[handle].isWritable.Store(isWritable)
+	s.shared.slots[handle].opener.Store(opener)
 	s.shared.slots[handle].inode.Store(inode)
 	s.shared.slotCount.Store(max(s.shared.slotCount.Load(), int64(handle)+1))
 	return Entry{s, handle, s.lastSerial}

@@ -42,3 +42,9 @@ func (s *State) NoteFreeze(isRunning bool) { s.shared.isFreezing.Store(isRunning
 
 // IsFreezing returns the last argument of NoteFreeze.
 func (s *State) IsFreezing() bool { return s.shared.isFreezing.Load() }
+
+// NoteACLRead precedes the validity check of a request that can make the kernel cache an ACL, or its absence.
+func (s *State) NoteACLRead() { s.shared.hasReadACL.Store(true) }
+
+// MayHaveCachedACLs reports whether NoteACLRead has been called.
+func (s *State) MayHaveCachedACLs() bool { return s.shared.hasReadACL.Load() }

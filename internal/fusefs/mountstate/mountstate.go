@@ -55,6 +55,7 @@ type layout struct {
 	isFreezing     atomic.Bool
 	isStandby      atomic.Bool
 	isReadOnly     atomic.Bool
+	hasReadACL     atomic.Bool
 	requests       transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot

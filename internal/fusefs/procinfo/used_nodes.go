@@ -6,19 +6,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ListUsedNodes returns the FUSE node ids on device that any process has as a descriptor, working directory or root. That sends no request.
+// ListUsedNodes returns the FUSE node ids on device that process has as a descriptor, working directory or root. That sends no request.
 // With includesMounts it also resolves their mount points, which can.
-func (r *Reader) ListUsedNodes(device uint64, includesMounts bool) map[uint64]bool {
-	nodes := map[uint64]bool{}
-	for _, process := range r.ListProcesses() {
-		paths := r.listReferences(process)
-		if includesMounts {
-			paths = r.ListStartingPaths(process, device)
-		}
-		for _, path := range paths {
-			if node := readNodeID(path, device); node != 0 {
-				nodes[node] = true
-			}
+func (r *Reader) ListUsedNodes(process uint32, device uint64, includesMounts bool) (nodes []uint64) {
+	paths := r.listReferences(process)
+	if includesMounts {
+		paths = r.ListStartingPaths(process, device)
+	}
+	for _, path := range paths {
+		if node := readNodeID(path, device); node != 0 {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes

@@ -217,7 +217,7 @@ func (c *child) raiseSizes(inodes map[uint64]bool) {
 	if c.HasEnded() {
 		return
 	}
-	for inode, size := range c.readKernelSizes(inodes) {
+	for inode, size := range c.readKernelSizes(inodes, func() bool { return true }) {
 		c.connection.RaiseSize(inode, size+sizeIncrement)
 	}
 }

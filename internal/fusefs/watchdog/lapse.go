@@ -20,6 +20,9 @@ import (
 // sizeUseTime lets a caller that has got its reply read the kernel's size. A lease outlasts the validity by 3 s.
 const sizeUseTime = time.Second
 
+// maxSearchedOpeners bounds the searches of openers that precede one of all processes. Many can be threads of one process.
+const maxSearchedOpeners = 8
+
 // lastPageCalls has an element for each running invalidation of tryBlockLastPage, which occupies a thread.
 var lastPageCalls = make(chan struct{}, maxCallCount)
 
@@ -39,7 +42,7 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 			continue
 		}
 		handledValidUntil = validUntil
-		go c.dropACLs()
+		go c.dropACLs(validUntil)
 		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil && !c.state.IsStandby() }
 		// A node that has joined again drops its old pages in the background, so stopped users wait for the end of this drop.
 		needsDrop := func() bool {
@@ -63,10 +66,20 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 	}
 }
 
-// dropACLs makes a read of an ACL through any descriptor send a request.
-func (c *child) dropACLs() {
-	for node := range procinfo.Host.ListUsedNodes(c.state.GetDevice(), false) {
-		c.connection.InvalidatePages(node, -1, 0) // A negative offset selects no page.
+// dropACLs makes a read of an ACL through any descriptor send a request, until the lapse at validUntil ends.
+//
+// An overload causes lapses, and a search of all processes for each would prolong it. So each search of the watchdog ends with its lapse.
+func (c *child) dropACLs(validUntil time.Duration) {
+	if !c.state.MayHaveCachedACLs() {
+		return
+	}
+	for _, process := range procinfo.Host.ListProcesses() {
+		if c.state.GetValidUntil() > validUntil {
+			return
+		}
+		for _, node := range procinfo.Host.ListUsedNodes(process, c.state.GetDevice(), false) {
+			c.connection.InvalidatePages(node, -1, 0) // A negative offset selects no page.
+		}
 	}
 }
 
@@ -78,7 +91,7 @@ func (c *child) raiseReadOnlySizes(isNeeded func() bool) {
 		inodes := listRaisableInodes(earlier, c.state.ListFiles())
 		if maps.DeleteFunc(inodes, func(inode uint64, _ bool) bool { return isRaised[inode] }); !isNeeded() {
 			return
-		} else if sizes := c.readKernelSizes(inodes); len(sizes) > 0 && isNeeded() {
+		} else if sizes := c.readKernelSizes(inodes, isNeeded); len(sizes) > 0 && isNeeded() {
 			c.state.StartSizeRaise()
 			for inode := range listRaisableInodes(earlier, c.state.ListFiles()) {
 				// A cached last page would be read up to its end. The node repeats a fill that has it locked.
@@ -141,22 +154,33 @@ func (c *child) tryBlockLastPage(inode, size uint64) bool {
 	}
 }
 
-// readKernelSizes returns the kernel's size of each of inodes of which some process has a descriptor.
-func (c *child) readKernelSizes(inodes map[uint64]bool) map[uint64]uint64 {
+// readKernelSizes returns the kernel's size of each of inodes of which some process has a descriptor. It ends early once isNeeded reports false.
+func (c *child) readKernelSizes(inodes map[uint64]bool, isNeeded func() bool) map[uint64]uint64 {
 	sizes := map[uint64]uint64{}
-	if len(inodes) == 0 {
-		return sizes
-	}
-	processes, err := procinfo.Host.ListAllProcesses()
-	for index := len(processes) - 1; index >= 0 && len(sizes) < len(inodes); index-- {
-		files, listErr := procinfo.Host.ListOpenFiles(processes[index], c.state.GetDevice(), inodes)
-		err = errors.Join(err, listErr)
-		for _, file := range files {
-			sizes[file.Inode] = file.Size
+	var failures error
+	search := func(processes []uint32) {
+		for index := len(processes) - 1; index >= 0 && len(sizes) < len(inodes) && isNeeded(); index-- {
+			files, err := procinfo.Host.ListOpenFiles(processes[index], c.state.GetDevice(), inodes)
+			failures = errors.Join(failures, err)
+			for _, file := range files {
+				sizes[file.Inode] = file.Size
+			}
 		}
 	}
-	if err != nil {
-		slog.Error("cannot list the open files of the mount", "error", err)
+	openerCount := 0
+	for _, file := range c.state.ListFiles() {
+		if _, isKnown := sizes[file.Inode]; inodes[file.Inode] && !isKnown && file.Opener != 0 && openerCount < maxSearchedOpeners {
+			openerCount++
+			search([]uint32{file.Opener})
+		}
+	}
+	if len(sizes) < len(inodes) {
+		processes, err := procinfo.Host.ListAllProcesses()
+		failures = errors.Join(failures, err)
+		search(processes)
+	}
+	if failures != nil {
+		slog.Error("cannot list the open files of the mount", "error", failures)
 	}
 	return sizes
 }

@@ -28,7 +28,6 @@ const (
 
 	maxTransactionWidth = 128
 	maxTransactionBytes = 1 << 20
-	firstAttemptTimeout = 400 * time.Millisecond
 	maxAttemptTimeout   = 10 * time.Second
 	retryDelay          = 10 * time.Millisecond
 )
@@ -70,16 +69,17 @@ type Backend interface {
 
 // Client accesses the keys of one volume. It is safe for concurrent use.
 type Client struct {
-	backend    Backend
-	prefix     string
-	lifetime   context.Context
-	stop       context.CancelFunc
-	revision   atomic.Int64
-	term       atomic.Uint64
-	rolledBack atomic.Bool
-	reads      readQueue
-	pacer      pacer
-	holder     leaseHolder
+	backend      Backend
+	prefix       string
+	lifetime     context.Context
+	stop         context.CancelFunc
+	revision     atomic.Int64
+	term         atomic.Uint64
+	rolledBack   atomic.Bool
+	reads        readQueue
+	pacer        pacer
+	holder       leaseHolder
+	firstTimeout firstTimeout
 }
 
 // Connect returns a client once an endpoint with a supported version answers, or fails within 10 s.
@@ -206,14 +206,16 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 		return err
 	}
 	start := wait.GetMonotonicTime()
-	err := attempt(context.Background(), firstAttemptTimeout)
+	timeout := c.firstTimeout.get(start)
+	err := attempt(context.Background(), timeout)
 	if err == nil || isPermanent(err) {
+		c.firstTimeout.noteAnswer(start, wait.GetMonotonicTime())
 		return err
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	for timeout := firstAttemptTimeout; err != nil && !isPermanent(err); err = attempt(attemptContext, timeout) {
+	for ; err != nil && !isPermanent(err); err = attempt(attemptContext, timeout) {
 		if wait.GetMonotonicTime()-start > timeout/2 {
 			timeout = min(timeout*3/2, maxAttemptTimeout)
 		}
@@ -224,6 +226,7 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 		c.backend.Reroute(ctx)
 		start = wait.GetMonotonicTime()
 	}
+	c.firstTimeout.noteAnswer(start, wait.GetMonotonicTime())
 	return err
 }
 

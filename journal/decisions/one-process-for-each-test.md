@@ -41,3 +41,16 @@ All are from one 32-core VM, beside other builds and tests that often filled it 
   flushing the log from an isolated thread.
 
 Subtests of one test still share a process, so a fork in one case of a `testfs.Suite` can flush another's files.
+
+## The short tests after the speed work
+
+Three cold runs of `go test -short ./...` on two cores, without a C compiler, passed while other work loaded the machine's remaining cores. There was no quiet run.
+
+| Run | Time | CPU time | Load average at its end |
+|---|---|---|---|
+| At d81d8865 | 336 s | 592 s | 26, from 180 |
+| Without three slow simulations of `vfs` | 304 s | 560 s | 37, from 137 |
+| The same with `-vet=off` | 342 s | 565 s | 259 |
+
+In a run on four cores, compiling took 349 s of 655 s of CPU time, linking 67 s and vetting 64 s. So omitting more tests gains little.
+The load hid any gain of `-vet=off`, and the README does not use it.

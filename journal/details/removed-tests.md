@@ -180,9 +180,10 @@ shared one, whose `fsync` succeeds and leaves the report to the next one through
 |---|---|---|
 | TestSendersRetireWhenReadsSlowDown | 31c6ae37 | TestSendersRetireWhenTheirLimitFalls has the same retirement. Latency no longer lowers the limit |
 | TestLaneCountFallsWithTheCommitLatency | 31c6ae37 | The rule is gone, and TestLatencyDoesNotLimitTheRequestsInFlight requires its absence |
+| TestUnsupportedKernelIsRefused | 2d436a94 | Linux 6.1 is no longer refused |
 | TestUnusedReservationDoesNotBlockARival | | Only renamed, to TestUnusedReservationDoesNotBlockACompetingNode |
 
-No other test function of b0b4955 is missing at 51756d7f. Seventeen more were added after b0b4955 and removed again: seven with [the reclaim](../decisions/reclaim-after-a-fence.md),
+No other test function of b0b4955 is missing at 2d436a94. Seventeen more were added after b0b4955 and removed again: seven with [the reclaim](../decisions/reclaim-after-a-fence.md),
 and ten in commits that add a successor, of which only the names were compared.
 
 c9cbe24 precedes b0b4955. It removed two unit tests with the reservation that they checked, and made TestFirstWritesUseAPreallocationThatFollowsASnapshot an intermittent

@@ -27,6 +27,8 @@ type Ticket struct {
 
 	queue *ticketQueue
 	key   string
+	// followers has the later positions of other members in queue order, if the request has had an Offer.
+	followers []kv.Pair
 	// These two are guarded by Manager.mutex.
 	holderCount int
 	isConsumed  bool
@@ -38,6 +40,10 @@ type TicketRequest struct {
 	IsExclusive bool
 	// KeepsContent limits IsExclusive to a change that leaves the size and extents, and so spares content locks.
 	KeepsContent bool
+	// Offer, unless it is nil, describes a change that another node may apply, which ends the wait with ErrOfferApplied; see offer.go.
+	Offer []byte
+	// NoteAppliedOffer precedes ErrOfferApplied. It gets the record, which is nil if there is none, from a later read at revision.
+	NoteAppliedOffer func(record *meta.Inode, revision int64)
 	// The wait ends with kv.ErrConflict once IsSatisfied returns true after another ticket of this node, or IsObsolete
 	// for a record that was read during the wait, which is nil if there is none. Both run on another goroutine, and must not block.
 	IsSatisfied func() bool
@@ -78,13 +84,28 @@ func (m *Manager) reserve(ctx context.Context, inode uint64, keepsContent bool) 
 
 func (m *Manager) runTicketWaiter(ctx context.Context, inode uint64, w *ticketWaiter) (*Ticket, error) {
 	w.result = make(chan error, 1)
-	start, q := time.Now(), m.addTicketWaiter(inode, w)
-	if err := w.waitForResult(ctx); err != nil {
-		q.cancelWaiter(w)
+	start, waitForTicket := time.Now(), m.waitInSharedPosition
+	if w.Offer != nil {
+		waitForTicket = m.waitWithOffer
+	}
+	if err := waitForTicket(ctx, inode, w); err != nil {
 		return nil, err
 	}
 	metrics.LockWaitDuration.Observe(time.Since(start).Seconds())
 	return w.ticket, nil
+}
+
+func (m *Manager) waitInSharedPosition(ctx context.Context, inode uint64, w *ticketWaiter) error {
+	q := m.addTicketWaiter(inode, w)
+	err := w.waitForResult(ctx)
+	if err != nil {
+		q.cancelWaiter(w)
+	}
+	return err
+}
+
+func (m *Manager) newTicketQueue(inode uint64) *ticketQueue {
+	return &ticketQueue{Manager: m, inode: inode, listener: m.addListener(topic{lockNumber: inode}), ticketEnds: make(chan struct{}, 1)}
 }
 
 func (m *Manager) addTicketWaiter(inode uint64, w *ticketWaiter) *ticketQueue {
@@ -92,7 +113,7 @@ func (m *Manager) addTicketWaiter(inode uint64, w *ticketWaiter) *ticketQueue {
 	defer m.mutex.Unlock()
 	q := m.ticketQueues[inode]
 	if q == nil {
-		q = &ticketQueue{Manager: m, inode: inode, listener: m.addListener(topic{lockNumber: inode}), ticketEnds: make(chan struct{}, 1)}
+		q = m.newTicketQueue(inode)
 		m.ticketQueues[inode] = q
 		wait.Go(q.serveWaiters)
 	}

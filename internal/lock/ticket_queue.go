@@ -21,6 +21,8 @@ type ticketQueue struct {
 	inode      uint64
 	listener   *listener
 	ticketEnds chan struct{}
+	// offer, unless it is nil, is the request of the only waiter. The queue is then not in Manager.ticketQueues.
+	offer *TicketRequest
 
 	// These are guarded by Manager.mutex.
 	waiters      []*ticketWaiter
@@ -96,7 +98,11 @@ func (q *ticketQueue) servePosition() (err error) {
 	p := &position{isRecalled: map[uint64]bool{}}
 	p.queue, p.key = q, meta.ClassLock.Key(q.inode, meta.LockWaiting, q.incarnation.ID, q.lastPosition.Add(1))
 	var enqueue, dequeue kv.Operation
-	enqueue.Put(p.key, nil)
+	var value []byte
+	if q.offer != nil {
+		value = q.offer.Offer
+	}
+	enqueue.Put(p.key, value)
 	if p.enqueueRevision, err = q.incarnation.Committer.Commit(&enqueue); err != nil {
 		return err
 	}
@@ -107,6 +113,8 @@ func (q *ticketQueue) servePosition() (err error) {
 		case <-q.incarnation.Lifetime.Done():
 			return kv.ErrFenced
 		}
+	} else if q.offer != nil {
+		return p.withdrawOffer(err)
 	} else {
 		p.Successor = 0 // It may not be at the head.
 	}
@@ -167,7 +175,7 @@ type blockers struct {
 // readBlockers returns only the predecessor if isPoll and that is still queued, so the polls of N waiters read N keys instead of N².
 func (p *position) readBlockers(isPoll bool) (b blockers, _ error) {
 	q := p.queue
-	if !isPoll || !p.predecessor.Exists() || !q.isOtherMember(getLockOwner(p.predecessor)) {
+	if !isPoll || q.offer != nil || !p.predecessor.Exists() || !q.isOtherMember(getLockOwner(p.predecessor)) {
 		return p.listBlockers()
 	}
 	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), kv.Get(p.predecessor.Key))
@@ -183,7 +191,14 @@ func (p *position) readBlockers(isPoll bool) (b blockers, _ error) {
 func (p *position) listBlockers() (b blockers, _ error) {
 	q := p.queue
 	p.predecessor = kv.Pair{}
-	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), kv.List(meta.ClassLock.Key(q.inode)))
+	queries := []kv.Query{kv.Get(meta.ClassInode.Key(q.inode)), kv.List(meta.ClassLock.Key(q.inode))}
+	if q.offer != nil {
+		queries = append(queries, kv.Get(meta.ClassAlive.Key(q.incarnation.ID)))
+	}
+	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, queries...)
+	if err == nil && q.offer != nil {
+		err = p.checkOffer(snapshot)
+	}
 	if err != nil {
 		return b, err
 	}
@@ -204,6 +219,9 @@ func (p *position) listBlockers() (b blockers, _ error) {
 			}
 			b.waiters, p.predecessor = append(b.waiters, getLockOwner(pair)), pair
 		}
+	}
+	if q.offer != nil {
+		p.followers = waiters[len(b.waiters):]
 	}
 	p.WasContested = p.WasContested || len(b.writers)+len(b.waiters) > 0
 	if len(b.readers) > 0 && p.haveLeasesExpired(b.readers) {

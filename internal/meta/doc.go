@@ -117,7 +117,8 @@
 //   - "D" | incarnation | A tombstone: "F" from its fence, or empty from its leave, until its keys are swept and its "O", "o" and "f"
 //     work is adopted
 //   - "L" | inode, 1, incarnation | Empty: a shared lock. In version 4, the byte 1: a lock of only the size and extents
-//   - "L" | inode, 2, incarnation, sequence | Empty: the position of a node's waiters for the inode lock
+//   - "L" | inode, 2, incarnation, sequence | Empty: the position of a node's waiters for the inode lock. In version 4 it can offer a
+//     write to the nodes ahead of it: uint offset, uint attribute version, and chunks with one chunk, whose blocks are in no log
 //   - "P" | inode, incarnation | Empty: the file or directory is open
 //   - "n" | inode, incarnation | A subscription: the file is open for reading. Empty, or the uint attribute version that the node's
 //     kernel has

@@ -39,7 +39,7 @@ const (
 	ClassOrphanLog       Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
 	ClassTopology        Class = "Z" // Every move of a directory to another parent rewrites it. See also ExclusiveBroadcast.
 
-	ClassLock          Class = "L" // inode, LockKind, incarnation: empty.
+	ClassLock          Class = "L" // inode, LockKind, incarnation: empty, a content lock, or an OfferedWrite.
 	ClassPin           Class = "P" // inode, incarnation: empty.
 	ClassSubscription  Class = "n" // inode, incarnation: empty, an AttributeVersion that its kernel has, or AppendOnlySubscription.
 	ClassUnsavedAppend Class = "+" // inode, incarnation: empty, while that incarnation has an append that it has yet to commit.

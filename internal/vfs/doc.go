@@ -19,6 +19,7 @@
 //	kernelcopy                 the kernel's size, permissions and pages of a file
 //	inodelock                  waits for locks, recalls and releases
 //	filedata, admission        buffered writes, their publication, and their quotas
+//	combining                  overwrites of many nodes that share a commit
 //	revocation                 the marks, pins and areas that an ended incarnation leaves
 //	splitwrite                 write calls that arrive in several pieces
 //	lockrange, writeowner,     advisory locks, and the writes and programs that they protect

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/simulation/scenario"
 )
 
 const seedsPerCore = 150
@@ -57,6 +59,11 @@ func TestSeeds(t *testing.T) {
 		count = seedsPerCore * uint64(*coreCount)
 	}
 	reportResults(t, getDeterministicWorker(t, fmt.Sprint("-trace=", *printsTrace)).runSeeds(*firstSeed, count, *maxFailureCount))
+}
+
+func TestOverwriteSeeds(t *testing.T) {
+	count := cmp.Or(*seedCount, seedsPerCore/5*uint64(*coreCount))
+	reportResults(t, getDeterministicWorker(t).runSeeds(scenario.FirstOverwriteSeed+*firstSeed, count, *maxFailureCount))
 }
 
 // The second run has other batch boundaries, so a seed must not depend on its predecessors either.

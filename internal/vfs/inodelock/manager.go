@@ -115,3 +115,6 @@ func (n *File) CountReleases() uint64 { return n.releaseCount.Load() }
 
 // IsContested reports whether the latest exclusive lock was taken after a wait for another node.
 func (n *File) IsContested() bool { return n.isContested.Load() }
+
+// SetContested replaces the result of IsContested, after a change that has had a ticket but takes no lock.
+func (n *File) SetContested(isContested bool) { n.isContested.Store(isContested) }

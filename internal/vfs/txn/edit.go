@@ -75,8 +75,11 @@ func (t *Transaction) EditLocked(inodes ...*metacache.Inode) ([]*meta.Inode, err
 		}
 		meta.RequireUnchanged(&t.Operation, record)
 		records[index] = record.Clone()
-		receipt := t.manager.files.StartEdit(n, records[index])
-		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, receipt: receipt})
+		edit := editedInode{inode: n, record: records[index], previous: record}
+		if !t.KeepsWriters {
+			edit.receipt = t.manager.files.StartEdit(n, edit.record)
+		}
+		t.edits = append(t.edits, edit)
 	}
 	t.now = t.manager.config.Clock.GetNext()
 	return records, nil

@@ -24,6 +24,13 @@ const satisfactionPollInterval = 100 * time.Millisecond
 // releases the transaction's other tickets, so that a dead holder of n blocks no call on their inodes.
 func (t *Transaction) waitForTicket(n *metacache.Inode) (*lock.Ticket, error) {
 	request, yieldsAt := t.TicketRequest, t.manager.incarnation.Now()+ticketHoldTimeout<<t.yieldCount
+	if t.TicketRequest.Offer = nil; request.Offer != nil {
+		request.NoteAppliedOffer = func(record *meta.Inode, revision int64) {
+			if record != nil && !record.IsReclaimed() {
+				t.manager.config.Table.UpdateCachedRecord(n, record, revision)
+			}
+		}
+	}
 	request.IsExclusive, request.KeepsContent = true, t.contentPolicy == keepsContent
 	request.CheckTimeouts = func() (time.Duration, error) {
 		delay, err := t.CheckStall()
@@ -124,6 +131,9 @@ func (t *Transaction) ReleaseTickets() {
 
 // HasTicket reports whether the transaction has a ticket for n.
 func (t *Transaction) HasTicket(n *metacache.Inode) bool { return t.tickets[n] != nil }
+
+// GetTicket returns the transaction's ticket for n, or nil.
+func (t *Transaction) GetTicket(n *metacache.Inode) *lock.Ticket { return t.tickets[n] }
 
 // HasAnyTicket reports whether the transaction has a ticket for any inode.
 func (t *Transaction) HasAnyTicket() bool { return len(t.tickets) > 0 }

@@ -50,6 +50,8 @@ type Transaction struct {
 	KeepsMutex bool
 	// DelaysWakeUp leaves it to the caller to wake GetSuccessor after a commit.
 	DelaysWakeUp bool
+	// KeepsWriters omits Files.StartEdit. The plan must refuse a record that has a lock or a mark, or limits reads.
+	KeepsWriters bool
 	// CanSkipCompaction makes Run return alloc.ErrContended instead of waiting for contended blocks after RequestEndOfSharedAppend.
 	CanSkipCompaction bool
 	// IsDeferred means that the kernel holds no lock of a directory during the commit.
@@ -78,7 +80,7 @@ type Transaction struct {
 	attempt       int
 	contentPolicy contentPolicy
 	tickets       map[*metacache.Inode]*lock.Ticket
-	// TicketRequest can end a wait for a ticket, which starts the next attempt.
+	// TicketRequest can end a wait for a ticket, which starts the next attempt. Its Offer applies only to the first wait.
 	TicketRequest lock.TicketRequest
 	stallPolicy   *StallPolicy
 	stallsAt      time.Duration

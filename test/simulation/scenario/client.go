@@ -68,6 +68,8 @@ func (c *client) runActions() {
 		}
 		if c.current = n.process.Load(); c.current == nil {
 			time.Sleep(time.Second)
+		} else if c.overwriteRate > 0 && c.random.DrawBool(c.overwriteRate) {
+			c.overwriteRepeatedly()
 		} else {
 			actions[drawIndex(c.random, c.actionWeights)].run(c)
 		}

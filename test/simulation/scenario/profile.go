@@ -24,6 +24,8 @@ type profile struct {
 	maxThinkTime time.Duration
 	// interruptRate is the share of calls whose context has a short deadline.
 	interruptRate float64
+	// overwriteRate is the share of overwriteRepeatedly among the actions.
+	overwriteRate float64
 
 	areaCount     uint64
 	isVolumeSmall bool

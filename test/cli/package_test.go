@@ -42,6 +42,8 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 		harness.RunProgram(t, nil, binary, "up", "--detach", "--dir", cluster.Directory, "--nodes", "2", "--replicas", "1").RequireSuccess(t)
 		writeFile(t, cluster.GetMount(0, "file"), "content")
 		require.Equal(t, "content", readFile(t, cluster.GetMount(1, "file")))
+		require.Equal(t, "7\n", harness.RunProgram(t, []string{"CC=/absent/cc"}, binary, "exec", "sh", "-c",
+			`test "$LD_PRELOAD" = "$0/lib/leasefs/libleasefs.so" && stat -c %s "$1"`, prefix, cluster.GetMount(1, "file")).RequireSuccess(t))
 		harness.RunProgram(t, nil, binary, "down", "--dir", cluster.Directory).RequireSuccess(t)
 	}
 	runRPM("--erase", "--noscripts", "leasefs")

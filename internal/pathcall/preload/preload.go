@@ -25,12 +25,14 @@ var source []byte
 
 const (
 	mountsVariable = "LEASEFS_EXEC_MOUNTS"
+	// installedPath is relative to the program. An upgrade keeps it, because running jobs pass it to their children.
+	installedPath = "../../lib/leasefs/libleasefs.so"
 	// rootCacheDirectory is readable by the users to which root's programs change.
 	rootCacheDirectory = "/var/cache"
 )
 
-// GetFileName returns a name for the library that changes with its source.
-func GetFileName() string {
+// getFileName returns a name for the library that changes with its source.
+func getFileName() string {
 	digest := sha256.Sum256(source)
 	return fmt.Sprintf("libleasefs-%s-%x.so", runtime.GOARCH, digest[:8])
 }
@@ -40,7 +42,7 @@ func GetFileName() string {
 func FindLibrary(ctx context.Context, directory string) (string, error) {
 	if directory == "" {
 		if program, err := os.Executable(); err == nil {
-			if installed := filepath.Join(program, "../../lib/leasefs", GetFileName()); unix.Access(installed, unix.R_OK) == nil {
+			if installed := filepath.Join(program, installedPath); unix.Access(installed, unix.R_OK) == nil {
 				return installed, nil
 			}
 		}
@@ -53,7 +55,7 @@ func FindLibrary(ctx context.Context, directory string) (string, error) {
 		}
 		directory = filepath.Join(cache, "leasefs")
 	}
-	path, err := filepath.Abs(filepath.Join(directory, GetFileName()))
+	path, err := filepath.Abs(filepath.Join(directory, getFileName()))
 	if err != nil {
 		return "", err
 	} else if strings.ContainsAny(path, " :$") {

@@ -111,7 +111,7 @@ A later append gave the counted byte a value. A reader of exactly `st_size` byte
 - The limit ends once a `read` has returned the error, so a program that follows the log continues. The kernel drops the error of a request that continues a call, and so does `sendfile`; those keep the limit.
 - A process that has since written and closed the file gets no limit at its next open, so it can read its own bytes back.
 - Pages are shared, so a fill obeys the lowest limit of all descriptors.
-- The early reply to a large cached read had preceded the check of the limit. It could return unsaved bytes, although the end of the file still failed.
+- A wrong guess: that the early reply to a large cached read bypasses the limit. Package `filereader` sends none for such a file.
 
 A size that another process has got, as in `head -c $(stat -c %s log) log`, cannot be covered. That reader's requests equal those of one that reads any prefix of the saved bytes, which must succeed. Its `close` still fails.
 

@@ -70,3 +70,19 @@ The processes' times overlap with interrupts, so a row can exceed 100%.
 - **A slow disk server delays every node.** Their steal time was 0 to 65%, and the slowest took half as many writes as the others.
 - **Access times are a hidden cost.** From 30 s after a file's first read, which is their delay, each costs two or three queries, and a commit if the file still exists. They doubled the leader's queries.
   After the run without deletes they took 22,000 operations/s for 20 s. No benchmark since they were added had run for long enough.
+
+## 485 machines, at ec2fb1b0
+
+A cluster can have 500 machines, so 485 were nodes, with one core each. The replicas and disk servers were as above, and the volume was new.
+Half of the nodes had mounted after 11.9 s, 90% after 13.2 and the last after 17.0. Each load ran once for 9 s, with 8 threads on each node, and had no error or wrong answer.
+
+| Load | Files/s | Writer p50; p99, s | A commit; a store read, ms | Round trip between replicas, ms |
+|---|---|---|---|---|
+| 2,000 offered | 1,070, overloaded | 2.6; 6.9 | 461; 94 | 172 |
+| Saturated | 1,064 | 1.9; 6.7 | 535; 97 | 205 |
+| Task directories, 16 threads, a leader with 45% steal, killed during the last calls | 383 | 5.7; 65 | 2,303; 562 | 309 |
+| 10,000 offered, with a killed leader | 574, overloaded | 8.8; 17 | 1,218; 213 | |
+
+**Ten times the machines gave a tenth of the rate.** The nodes were 85% idle, and the disk servers 80%. All waited in the leader's network queue, at 37,000 packets/s in and 32,000 out.
+An idle node made 9.6 reads and 2 commits a second. Under load it made 40 reads for 2 files, of which only 5 were paced, and the send interval stayed at 15 ms.
+Slow replies then caused retries, up to 14 a second on each node. The loads overran their schedule, so the leader was killed during the wrong ones, and no node was killed.

@@ -81,3 +81,8 @@ After a rename or a failed removal of a file whose write is waiting, `/proc/PID/
 | `ESTALE` | The file was unlinked and reclaimed while this node was fenced, or the working directory was removed. Or another node moved it, and 20 attempts to correct its `..` found the kernel's locks taken | No |
 | `ENOTCONN`, `ECONNABORTED` | The node's process has ended. Mount again | Unknown |
 | `SIGBUS` | A page of a mapping could not be read, for one of the reasons for `EIO` | |
+
+## As on ext4
+
+As on ext4, an orphan of a [killed lock holder](../../docs/consistency.md#lost-locks) continues unless it shares the locked open file.
+As on ext4, a write that a reserve refuses reports `ENOSPC` only itself, unless the file is an [output or a new file](../../docs/consistency.md#lost-writes). Also as there, a loss that nobody has seen fails one `fsync` through any writable descriptor, except after a crash. A fence is a crash for the holder of an `fcntl` lock, whom it kills.

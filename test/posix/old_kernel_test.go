@@ -1,6 +1,8 @@
 package posix
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"sync/atomic"
@@ -136,4 +138,24 @@ func TestOldKernelWithoutCachestatOrdersTheTimeOfAStore(t *testing.T) {
 		return time.Unix(status.Mtim.Unix())
 	}
 	require.WithinRange(t, readTime("data"), storeTime, readTime("index"))
+}
+
+// A container that binds the parent of the mount point as a slave gets each new mount, with and without MOVE_MOUNT_BENEATH.
+func TestRestartReachesASlaveMountNamespace(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "file"), "content")
+	for _, env := range [][]string{nil, {setHook(t, hook.HideKernelFeatures)}} {
+		parent := harness.CreateDirectory(t)
+		require.NoError(t, errors.Join(unix.Mount(parent, parent, "", unix.MS_BIND, ""), unix.Mount("", parent, "", unix.MS_SHARED, "")))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(parent, unix.MNT_DETACH)) })
+		mount := testfs.MakeDirectory(t, parent+"/mount")
+		slaveMount := fmt.Sprintf("/proc/%d/root%s", testfs.StartInNamespaces(t, "echo; read line || true"), mount)
+		for range 3 {
+			node := harness.StartProcess(t, env, "mount", mount, "--dir", cluster.Directory)
+			harness.WaitUntil(t, "the mount", func() bool { return unix.Access(mount+"/file", unix.F_OK) == nil })
+			testfs.RequireContent(t, slaveMount+"/file", "content")
+			node.Kill()
+			require.True(t, mountpoint.IsDead(slaveMount))
+		}
+	}
 }

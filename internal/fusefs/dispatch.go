@@ -88,15 +88,9 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 			return toStatus(err)
 		}
 	}
-	if status, isAnswered := o.tryAnswerUnlinkPrototype(cancel, e, e.request.GetHeader().Opcode); isAnswered {
-		return status
-	}
 	switch header := getArguments[fuse.InHeader](e); header.Opcode {
 	case transport.OpLookup:
-		name, out := e.takeName(), makeResult[fuse.EntryOut](e)
-		if status = o.lookUpWithCurrentOwner(cancel, header, name, out); status.Ok() {
-			o.noteLookupForPrototype(interruption(cancel), header, name, out)
-		}
+		return o.lookUpWithCurrentOwner(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpGetAttributes:
 		defer o.moveLog.noteNoDentry(header.Pid)
 		if err := o.waitBeforeGetAttributes(interruption(cancel), header.Pid); err != nil {

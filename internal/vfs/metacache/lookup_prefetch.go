@@ -3,7 +3,6 @@ package metacache
 import (
 	"context"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,8 +30,6 @@ const (
 	maxRefusalCount = 8
 	maxRefusalPause = time.Second
 )
-
-var isUnlinkPrototypeEnabled = os.Getenv("LEASEFS_UNSAFE_UNLINK_PROTOTYPE") != ""
 
 // NameUse is what a call does with a name, which determines how the kernel locks the directory.
 type NameUse uint8
@@ -96,7 +93,7 @@ type lookupQueue struct {
 }
 
 func (q *lookupQueue) predictHoldTime(use NameUse, timing kv.Timing) time.Duration {
-	if use.precedesCommit() && (use != NameRemove || !isUnlinkPrototypeEnabled) {
+	if use.precedesCommit() {
 		return max(q.holdTimes[use], timing.CommitLatency)
 	}
 	return q.holdTimes[use]

@@ -73,6 +73,9 @@ type queuedName struct {
 	reading     chan struct{}
 	isRefused   bool
 	entry       entryRead
+	// released is nil unless the name has been in a removalQueue. isAwaited means that this removal is on its way to the lock.
+	released  chan struct{}
+	isAwaited bool
 }
 
 // lookupQueue mirrors the calls that wait for the kernel's lock of one directory, in order of arrival. Their names
@@ -90,6 +93,7 @@ type lookupQueue struct {
 	holder *queuedName
 	// holdTimes has, for each use, the average time from its lookup to that of the next waiter for the exclusive lock.
 	holdTimes [NameRemove + 1]time.Duration
+	removals  removalQueue
 }
 
 func (q *lookupQueue) predictHoldTime(use NameUse, timing kv.Timing) time.Duration {
@@ -110,6 +114,9 @@ func (q *lookupQueue) noteHolder(index int, timing kv.Timing) {
 		if earlier.reading == nil {
 			earlier.overtakeCount++
 		}
+	}
+	if q.endRemoval(); current.Use == NameRemove {
+		current.isAwaited, q.removals.running = false, current
 	}
 	q.holder, q.names = current, slices.DeleteFunc(q.names, func(name *queuedName) bool { return name.overtakeCount > maxOvertakeCount })
 }
@@ -167,21 +174,25 @@ func (q *lookupQueue) countWaiters() (count int) {
 			count++
 		}
 	}
-	return count
+	return count + len(q.removals.delayed)
 }
 
 // PrefetchNames follows NotePathCall with the names that the call will look up in the directory. Unless many calls
-// are ahead, it waits until it has read them. It ignores a repetition of the thread's last hints.
+// are ahead, it waits until it has read them. A removal also waits for the earlier ones; see removalQueue. It ignores a repetition of the thread's last hints.
 func (c *Cache) PrefetchNames(ctx context.Context, directory uint64, thread uint32, hints ...NameHint) (hasWaited bool) {
 	if q := c.table.findLookupQueue(directory); q != nil {
 		if hints[0].Use == NameRemove && !q.hasHint(thread, hints[0]) {
 			hasWaited = c.recallBeforeRemoval(ctx, NameKey{directory, hints[0].Name})
 		}
-		if due := q.addNames(c, thread, hints); len(due) > 0 {
+		due, delayed := q.addNames(c, thread, hints)
+		if len(due) > 0 {
 			c.readQueuedNames(ctx, q, due)
 			q.moveToTail(thread, c.incarnation.Now())
-			return true
 		}
+		if delayed != nil {
+			q.waitForRelease(ctx, delayed)
+		}
+		return hasWaited || len(due) > 0 || delayed != nil
 	}
 	return hasWaited
 }
@@ -206,8 +217,8 @@ func (q *lookupQueue) moveToTail(thread uint32, now time.Duration) {
 	q.names = append(q.names, moved...)
 }
 
-// addNames returns the names that the caller must read.
-func (q *lookupQueue) addNames(c *Cache, thread uint32, hints []NameHint) (due []*queuedName) {
+// addNames returns the names that the caller must read, and the removal, if any, for whose release it must wait.
+func (q *lookupQueue) addNames(c *Cache, thread uint32, hints []NameHint) (due []*queuedName, delayed *queuedName) {
 	now, timing := c.incarnation.Now(), c.incarnation.Client.GetTiming()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -224,19 +235,31 @@ func (q *lookupQueue) addNames(c *Cache, thread uint32, hints []NameHint) (due [
 		}
 		return false
 	})
-	if isRepeated || len(q.names) >= maxQueuedNames {
-		return nil
+	if running := q.removals.running; running != nil && running.thread == thread && running.NameHint != hints[0] {
+		q.endRemoval()
+	}
+	needsDelay := q.removals.needsDelay(thread, hints[0])
+	if isRepeated || len(q.names)+len(q.removals.delayed) >= maxQueuedNames {
+		return nil, nil
+	} else if needsDelay {
+		delay += time.Duration(len(q.removals.delayed)+1) * q.predictHoldTime(NameRemove, timing)
 	} else if q.holder != nil && q.holder.thread == thread {
 		delay = 0 // The thread can take the lock again before the next waiter has woken up.
 	}
 	for _, hint := range hints {
 		isPaused := now < time.Duration(c.prefetchRefusals[hint.Use.getLeaseScope()].pausedUntil.Load())
 		name := &queuedName{NameHint: hint, thread: thread, queuedAt: now, isRefused: isPaused || CheckName(hint.Name) != nil}
-		if q.names = append(q.names, name); canCover(timing, delay) && c.needsRead(q, name, now+delay) {
+		if needsDelay {
+			delayed = name
+			q.delayRemoval(name, timing)
+		} else {
+			name.isAwaited, q.names = hint.Use == NameRemove, append(q.names, name)
+		}
+		if canCover(timing, delay) && c.needsRead(q, name, now+delay) {
 			due = append(due, name)
 		}
 	}
-	return startReading(due, now)
+	return startReading(due, now), delayed
 }
 
 // needsRead reports whether a read could give name a lease at lookupAt that it lacks. It requires the queue's mutex.
@@ -299,6 +322,7 @@ func (c *Cache) AdvanceLookupQueue(key NameKey) PrefetchedName {
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 && name.Name == key.Name })
 	if index < 0 { // A failed revalidation is followed by a second lookup.
+		q.removals.lastUnqueuedName = key.Name
 		if index = slices.IndexFunc(q.names, func(name *queuedName) bool { return name.Name == key.Name }); index < 0 {
 			return PrefetchedName{}
 		}
@@ -327,7 +351,7 @@ func (c *Cache) listDueNames(q *lookupQueue, current *queuedName, now time.Durat
 	delay += q.predictHoldTime(current.Use, timing)
 	urgentDelay, readerDelay := delay+timing.ReadLatency, time.Duration(math.MaxInt64)
 	var optional []*queuedName
-	for _, name := range q.names {
+	for _, name := range append(q.names[:len(q.names):len(q.names)], q.removals.delayed...) {
 		if name.lookedUpAt != 0 {
 			continue
 		}

@@ -47,6 +47,7 @@ func (c *Cache) AcquireEntry(ctx context.Context, key NameKey, prefetched Prefet
 	}
 	if !read.pair.Exists() {
 		c.table.forgetName(key)
+		prefetched.noteAbsence()
 		return Entry{}, syscall.ENOENT
 	}
 	entry, err := meta.DecodeEntry(read.pair)

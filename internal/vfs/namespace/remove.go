@@ -55,6 +55,9 @@ func (ns *Namespace) runRemoval(ctx context.Context, plan func(*call) error) err
 
 // Remove removes a name: of an empty directory if isDirectory, and of any other inode otherwise.
 func (ns *Namespace) Remove(ctx context.Context, parent uint64, name string, isDirectory bool, options RemovalOptions) error {
+	if !options.IsDryRun {
+		defer ns.config.Cache.StartRemoval(metacache.NameKey{Parent: parent, Name: name}).Finish()
+	}
 	return ns.runRemoval(ctx, func(t *call) error {
 		bindings, err := t.Resolve(metacache.NameKey{Parent: parent, Name: name})
 		if err != nil {

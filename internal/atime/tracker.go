@@ -17,8 +17,10 @@ const (
 	// A file that is removed meanwhile costs no commit.
 	StoreDelay = 30 * time.Second
 
-	// storeConcurrency is the number of updates that run at once, and can therefore share a batch.
-	storeConcurrency = 256
+	// GroupSize is the number of updates that share one read of the store. Their commits fit in one transaction.
+	GroupSize = 112
+	// storeConcurrency is the number of commits that run at once.
+	storeConcurrency = 2 * GroupSize
 	// storeTimeout bounds how long an update that waits for a dead node's lock delays the next pass.
 	storeTimeout = 15 * time.Second
 )
@@ -31,8 +33,12 @@ type Update struct {
 	MayRecall bool
 }
 
-// StoreFunc stores the result of Tracker.GetAccessTime for an inode. After an error, the update is repeated later.
-type StoreFunc func(ctx context.Context, update Update) error
+// PlanFunc reads the inodes of up to GroupSize updates. It returns a CommitFunc for each, which is nil if there is nothing to store.
+// After an error of either function, the updates are repeated later.
+type PlanFunc func(ctx context.Context, updates []Update) ([]CommitFunc, error)
+
+// CommitFunc stores the result of Tracker.GetAccessTime for an inode.
+type CommitFunc func(ctx context.Context) error
 
 type entry struct {
 	Read
@@ -89,13 +95,13 @@ func (t *Tracker) GetAccessTime(inode uint64, current Times) int64 {
 }
 
 // FlushDue stores the reads whose delay has passed. now is on the clock of NoteRead.
-func (t *Tracker) FlushDue(ctx context.Context, now int64, store StoreFunc) {
-	t.flush(ctx, now, time.Now(), store)
+func (t *Tracker) FlushDue(ctx context.Context, now int64, plan PlanFunc) {
+	t.flush(ctx, now, time.Now(), plan)
 }
 
 // FlushAll makes one attempt to store each noted read.
-func (t *Tracker) FlushAll(ctx context.Context, now int64, store StoreFunc) {
-	t.flush(ctx, now, time.Now().Add(StoreDelay), store)
+func (t *Tracker) FlushAll(ctx context.Context, now int64, plan PlanFunc) {
+	t.flush(ctx, now, time.Now().Add(StoreDelay), plan)
 }
 
 type dueRead struct {
@@ -103,21 +109,38 @@ type dueRead struct {
 	Read
 }
 
-func (t *Tracker) flush(ctx context.Context, now int64, dueBy time.Time, store StoreFunc) {
-	var group errgroup.Group
-	group.SetLimit(storeConcurrency)
-	for _, due := range t.listDueReads(dueBy) {
+func (t *Tracker) flush(ctx context.Context, now int64, dueBy time.Time, plan PlanFunc) {
+	var running errgroup.Group
+	running.SetLimit(storeConcurrency)
+	for group := range slices.Chunk(t.listDueReads(dueBy), GroupSize) {
 		if ctx.Err() != nil {
 			break
 		}
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-			defer cancel()
-			t.finishAttempt(due, store(ctx, Update{Inode: due.inode, MayRecall: due.Observed.isExpired(now)}) == nil)
-			return nil
-		})
+		commits, err := planGroup(ctx, now, group, plan)
+		for index, due := range group {
+			if err != nil || commits[index] == nil {
+				t.finishAttempt(due, err == nil)
+				continue
+			}
+			running.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+				defer cancel()
+				t.finishAttempt(due, commits[index](ctx) == nil)
+				return nil
+			})
+		}
 	}
-	_ = group.Wait() // No task returns an error.
+	_ = running.Wait() // No task returns an error.
+}
+
+func planGroup(ctx context.Context, now int64, group []dueRead, plan PlanFunc) ([]CommitFunc, error) {
+	updates := make([]Update, len(group))
+	for index, due := range group {
+		updates[index] = Update{Inode: due.inode, MayRecall: due.Observed.isExpired(now)}
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return plan(ctx, updates)
 }
 
 // listDueReads also removes the stored entries. The result is in order of inode, which is that of the store's keys.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/atime"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
@@ -53,7 +54,7 @@ func getTimesOf(record *meta.Inode) atime.Times {
 
 func (fs *FileSystem) flushAccessTimesUntilStopped() {
 	wait.Repeat(fs.lifetime, atime.FlushInterval, func() {
-		fs.accessTimes.FlushDue(fs.lifetime, fs.clock.GetNext(), fs.storeAccessTime)
+		fs.accessTimes.FlushDue(fs.lifetime, fs.clock.GetNext(), fs.planAccessTimes)
 	})
 }
 
@@ -63,21 +64,44 @@ func (fs *FileSystem) flushAccessTimesAtStop(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalAccessFlushTimeout)
 	defer cancel()
-	fs.accessTimes.FlushAll(ctx, fs.clock.GetNext(), fs.storeAccessTime)
+	fs.accessTimes.FlushAll(ctx, fs.clock.GetNext(), fs.planAccessTimes)
 }
 
-// storeAccessTime changes no other field, and publishes no buffer, which may hold a part of a running write.
-func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) error {
+// planAccessTimes is an atime.PlanFunc. An inode that is removed or has its time costs one query, and does not enter the table.
+func (fs *FileSystem) planAccessTimes(ctx context.Context, updates []atime.Update) ([]atime.CommitFunc, error) {
+	if _, err := fs.getSession(ctx); err != nil {
+		return nil, err
+	}
+	queries, commits := make([]kv.Query, len(updates)), make([]atime.CommitFunc, len(updates))
+	for index, update := range updates {
+		queries[index] = kv.Get(meta.ClassInode.Key(update.Inode))
+	}
+	snapshot, err := fs.client.Read(ctx, queries...)
+	if err != nil {
+		return nil, err
+	}
+	for index, update := range updates {
+		switch record, err := metacache.DecodeLiveInode(snapshot.Results[index].GetFirst()); {
+		case metacache.IsGone(err):
+		case err != nil:
+			commits[index] = func(context.Context) error { return err }
+		case record.Links > 0 && fs.accessTimes.GetAccessTime(update.Inode, getTimesOf(record)) != record.AccessTime:
+			commits[index] = func(ctx context.Context) error { return fs.storeAccessTime(ctx, update, record, snapshot.Revision) }
+		}
+	}
+	return commits, nil
+}
+
+// storeAccessTime takes the record that the inode had at revision. It changes no other field, and publishes no buffer, which may
+// hold a part of a running write.
+func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update, record *meta.Inode, revision int64) error {
 	s, n, err := fs.acquireInode(ctx, update.Inode)
 	if err != nil {
 		return err
 	}
 	defer fs.table.release(n)
-	v, err := fs.table.ReadPartialView(ctx, &n.Inode, 0, 0, false)
-	if err == nil && v.Record.Links > 0 && fs.accessTimes.GetAccessTime(n.GetNumber(), getTimesOf(v.Record)) != v.Record.AccessTime {
-		err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) })
-	}
-	if metacache.IsGone(err) {
+	fs.table.UpdateCachedRecord(&n.Inode, record, revision)
+	if err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) }); metacache.IsGone(err) {
 		return nil
 	}
 	return err

@@ -30,6 +30,8 @@ type Store struct {
 	OnCommit func(revision int64, changes []Change)
 	// OnCompare, if set, receives each comparison that is evaluated. It must not call the Store.
 	OnCompare func(*pb.Compare)
+	// OnRange, if set, receives each query. It must not call the Store.
+	OnRange func(*pb.RangeRequest)
 	// OnInvalidRequest, if set, receives the error for a request that breaks one of etcd's rules.
 	OnInvalidRequest func(error)
 
@@ -205,6 +207,9 @@ func (s *Store) findRange(key, rangeEnd []byte) (first, end int) {
 }
 
 func (s *Store) readRange(request *pb.RangeRequest) *pb.RangeResponse {
+	if s.OnRange != nil {
+		s.OnRange(request)
+	}
 	first, end := s.findRange(request.Key, request.RangeEnd)
 	response := &pb.RangeResponse{Count: int64(end - first)}
 	if request.CountOnly {

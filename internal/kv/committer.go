@@ -55,6 +55,7 @@ type Committer struct {
 	isUrgent      bool
 	deferralArmed bool
 	stopped       bool
+	background    backgroundQueue
 }
 
 // commitWaiter is the state of a call of Commit.
@@ -82,13 +83,14 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 	c := &Committer{ctx: ctx, client: client}
 	c.deferral = time.AfterFunc(time.Hour, c.sendDeferred)
 	c.deferral.Stop()
-	for index := range byte(laneCount) {
+	newLane := func(index byte) *lane {
 		sequenceKey := sequencePrefix + string([]byte{index})
-		c.idleLanes = append(c.idleLanes, &lane{
-			client: client, aliveKey: aliveKey, sequenceKey: sequenceKey, outcomeQuery: List(sequenceKey), onFenced: onFenced,
-		})
+		return &lane{client: client, aliveKey: aliveKey, sequenceKey: sequenceKey, outcomeQuery: List(sequenceKey), onFenced: onFenced}
 	}
-	c.lanes = slices.Clone(c.idleLanes)
+	for index := range byte(laneCount) {
+		c.idleLanes = append(c.idleLanes, newLane(index))
+	}
+	c.lanes, c.background.lane = slices.Clone(c.idleLanes), newLane(laneCount)
 	c.running.Add(1)
 	context.AfterFunc(ctx, c.failQueue)
 	return c
@@ -144,7 +146,10 @@ func (c *Committer) enqueue(s submission) (hasLane bool) {
 		return false
 	}
 	defer c.mutex.Unlock()
-	if s.operation.isExpedited {
+	if s.operation.isBackground && len(s.operation.inlineLog) == 0 {
+		c.enqueueBackground(s)
+		return false
+	} else if s.operation.isExpedited {
 		c.expeditedCount++
 	}
 	if c.queue = append(c.queue, s); s.waiter != nil {
@@ -245,8 +250,8 @@ func (c *Committer) fillBatch(next *batch) {
 func (c *Committer) failQueue() {
 	defer c.running.Done()
 	c.mutex.Lock()
-	abandoned := c.queue
-	c.queue, c.stopped, c.isUrgent = nil, true, false
+	abandoned := slices.Concat(c.queue, c.background.submissions)
+	c.queue, c.background.submissions, c.stopped, c.isUrgent = nil, nil, true, false
 	c.mutex.Unlock()
 	for _, s := range abandoned {
 		s.complete(0, ErrFenced)

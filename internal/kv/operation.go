@@ -78,6 +78,7 @@ type Operation struct {
 	touches       []Touch
 	inlineLog     []byte
 	isExpedited   bool
+	isBackground  bool
 	holderQueries []byte
 	formerHolders *readlease.Holders
 	// arena is the latest block of AllocateBuffer.
@@ -170,7 +171,7 @@ func (o *Operation) Expedite() { o.isExpedited = true }
 
 // Clone returns a copy that can be extended without changing o. It is valid until the Reset of o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, slices.Clone(o.holderQueries), nil, nil}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, o.isBackground, slices.Clone(o.holderQueries), nil, nil}
 }
 
 // Reset empties the operation, and keeps its memory for reuse.

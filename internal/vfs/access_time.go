@@ -114,6 +114,7 @@ func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall boo
 		return errAccessTimeDeferred
 	}
 	t.KeepContent()
+	t.SetBackground()
 	records, err := t.EditLocked(&n.Inode)
 	if errors.Is(err, txn.ErrNeedsTicket) && !mayRecall {
 		return errAccessTimeDeferred

@@ -1,17 +1,22 @@
 package vfs_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -46,5 +51,52 @@ func TestAccessTimeTakesOneQueryForEachFile(t *testing.T) {
 		for _, f := range files[:fileCount/2] {
 			require.Greater(t, f.getStoredRecord().AccessTime, f.getStoredRecord().ChangeTime)
 		}
+	})
+}
+
+// The store delays a whole transaction while another node has a read lease on one of its keys.
+func TestAccessTimesShareNoTransactionWithACall(t *testing.T) {
+	const fileCount = 300
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
+		var accessCount atomic.Int64
+		var isCounting atomic.Bool
+		v.Store.OnCommit = func(_ int64, changes []memstore.Change) {
+			hasName := func(name string) func(memstore.Change) bool {
+				return func(change memstore.Change) bool { return bytes.Contains(change.Key, []byte(name)) }
+			}
+			if isCounting.Load() && slices.ContainsFunc(changes, hasName("accessed")) {
+				accessCount.Add(1)
+				assert.False(t, slices.ContainsFunc(changes, hasName("created")), "a create has shared the transaction")
+			}
+		}
+		writer := startNode(t, v, nil)
+		reader := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: 20 * time.Millisecond} })
+		var inodes []uint64
+		for index := range fileCount {
+			inodes = append(inodes, publishSmallFile(t, writer, fmt.Sprint("accessed", index)))
+		}
+		var threads sync.WaitGroup
+		for _, inode := range inodes {
+			threads.Go(func() {
+				_, err := reader.GetAttributes(t.Context(), inode)
+				assert.NoError(t, err)
+				reader.NoteRead(inode, atime.AllInodes)
+			})
+		}
+		threads.Wait()
+		time.Sleep(atime.StoreDelay - atime.FlushInterval)
+		isCounting.Store(true)
+		for thread := range 8 {
+			threads.Go(func() {
+				for index := range 50 {
+					_, err := reader.Make(t.Context(), describeFile(fmt.Sprint("created", thread, "-", index)))
+					assert.NoError(t, err)
+				}
+			})
+		}
+		threads.Wait()
+		require.Positive(t, accessCount.Load())
+		require.LessOrEqual(t, accessCount.Load(), int64(2*fileCount/atime.GroupSize), "transactions with access times")
 	})
 }

@@ -6,6 +6,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 ## Decisions since 0.5.0
 
 - [Access times](decisions/access-times.md)
+- [The unlinks of one directory](decisions/unlinks-of-one-directory.md)
 - [The position after an append](decisions/append-position.md)
 - [Owners, ACLs and directory renames are broadcast](decisions/broadcasts.md)
 - [Calls on the node's own mount in a child process](decisions/calls-in-a-child.md)

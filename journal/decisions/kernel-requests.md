@@ -91,10 +91,9 @@ In virtual time, with reads of 8 ms and removals of 20, lookups under the lock a
 |---|---|
 | Reply to UNLINK first, and stop the caller with `ptrace` until the commit (the commit "Prototype an unlink that commits outside the directory lock") | The stop through the watchdog took 8 to 23 ms on the loaded machine: 574 files/s against 948 in one run. It is also unsafe: inotify reports a removal that can still fail, and a killed caller's unlink can take effect after its exit |
 | Commit in the permission check, before the lock | The kernel's own checks, such as those of security modules and mount points, come later |
-| Fail the UNLINK with `ESTALE`, and commit in the retry's permission check of the parent | Not built, and the one to try: the kernel has made all its checks, and holds no lock. The second LOOKUP and UNLINK then get the saved results. It needs the parent to stay unremoved and writable until then, also against local calls, and it spends the only retry |
+| Fail the UNLINK with `ESTALE`, and commit in the retry's permission check of the parent | 1.5 times the rate in a prototype, but [a failed call can have an effect](unlinks-of-one-directory.md) |
 
 ## What is left
 
-- The last option above. The nodes were 46% busy, which bounds its gain at about a factor of 2.
 - A caller that does not own a directory with group permissions should cost a GETXATTR for each check too, because each GETATTR drops the cached ACL. That was not measured.
 - A walk has 3 to 20 requests for each file, so only a client library that passes whole paths can make it several times faster.

@@ -1,5 +1,6 @@
 // Package metacache remembers inodes, names and directory times, and knows when they are current: under a lock, a children lock, a
 // read lease or a time lease. It takes the shared locks and leases, and decides what to read ahead. It changes no metadata.
+// It also orders the removals that wait for the kernel's lock of a directory; see removalQueue.
 //
 // A Table outlives incarnations, and its records are then only hints. A Cache has the locks and leases of one incarnation.
 //

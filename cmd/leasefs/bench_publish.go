@@ -44,6 +44,7 @@ func newBenchPublishCommand() *cobra.Command {
 	flags.Float64Var(&workload.Skew, "skew", workload.Skew, "Zipf exponent of the directory choice; 0 is uniform")
 	flags.Float64Var(&workload.TaskShare, "task-share", workload.TaskShare, "fraction of files written to per-task directories")
 	flags.IntVar(&workload.TaskFileCount, "task-files", workload.TaskFileCount, "files in each per-task directory")
+	flags.Float64Var(&workload.ResultShare, "result-share", 0, "fraction of a task's files that are renamed or linked into a shared directory")
 	flags.Float64Var(&workload.RenameShare, "rename-share", workload.RenameShare, "fraction of files published by rename")
 	flags.DurationVar(&workload.Retention, "retention", workload.Retention, "age at which a file is deleted; 0 disables deletion")
 	flags.DurationVar(&workload.ReadDelay, "read-delay", 0, "age at which a file is read; the retention time follows it")

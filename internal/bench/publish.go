@@ -26,6 +26,9 @@ type Publish struct {
 	// TaskShare of the files go to a worker's own directory, replaced after TaskFileCount files.
 	TaskShare     float64
 	TaskFileCount int
+	// ResultShare of a task's files are then renamed or linked into a shared directory, and read there.
+	// If it is positive, the task directories are also spread over the shared ones by a hash.
+	ResultShare float64
 	// RenameShare of the files are written under a temporary name and then renamed.
 	RenameShare float64
 	// Retention is the age at which a file is deleted. 0 disables deletion.
@@ -75,6 +78,8 @@ func (p Publish) validate() error {
 		requireAtLeast("skew", p.Skew, 0),
 		requireRange("task share", p.TaskShare, 0, 1),
 		requireAtLeast("task files", p.TaskFileCount, 1),
+		requireRange("result share", p.ResultShare, 0, 1),
+		requirement{p.ResultShare == 0 || p.TaskShare > 0, "result share requires a positive task share"},
 		requireRange("rename share", p.RenameShare, 0, 1),
 		requireAtLeast("retention", p.Retention, 0),
 		requireAtLeast("read delay", p.ReadDelay, 0),

@@ -309,3 +309,22 @@ func TestPublishStopsAtItsFileCount(t *testing.T) {
 	_, err := Run(t.Context(), options, workload)
 	require.ErrorContains(t, err, "files cannot be combined with a rate")
 }
+
+func TestPublishMovesAndLinksResultsOutOfHashedTasks(t *testing.T) {
+	workload := DefaultPublish()
+	workload.FileCount, workload.DirectoryCount, workload.Retention = 200, 4, 0
+	workload.TaskShare, workload.TaskFileCount, workload.ResultShare = 1, 8, 0.5
+	options := newTestOptions(t, 2)
+	options.Keep = true
+	require.EqualValues(t, 400, requireCleanRun(t, options, workload).GetOperation(OperationRead).Count)
+	results, err := filepath.Glob(options.Mounts[0] + "/*/d*/*" + finalSuffix)
+	require.NoError(t, err)
+	inTasks, err := filepath.Glob(options.Mounts[0] + "/*/d*/task*/*" + finalSuffix)
+	require.NoError(t, err)
+	require.InDelta(t, 200, len(results), 40)
+	require.InDelta(t, 100, len(results)+len(inTasks)-400, 30, "files with two links")
+
+	// An rmdir of a task fails if a linked result has kept its name there.
+	workload.Retention = time.Nanosecond
+	require.EqualValues(t, 400, requireCleanRun(t, newTestOptions(t, 2), workload).GetOperation("delete").Count)
+}

@@ -19,8 +19,10 @@ type publishedFile struct {
 	Node, Sequence uint64
 	// Directory is the index of a shared directory, or the Sequence of a task's first file.
 	Directory uint64
-	Size      int64
-	InTask    bool
+	// TaskParent is 0 for a task in the root, or 1 more than the index of the shared directory that contains it.
+	TaskParent uint64
+	Size       int64
+	InTask     bool
 }
 
 func (f publishedFile) getKey() uint64 { return mixKey(f.Node, f.Sequence) }
@@ -28,6 +30,9 @@ func (f publishedFile) getKey() uint64 { return mixKey(f.Node, f.Sequence) }
 func (f publishedFile) appendDirectory(buffer []byte, root string) []byte {
 	buffer = append(buffer, root...)
 	if f.InTask {
+		if f.TaskParent > 0 {
+			buffer = strconv.AppendUint(append(buffer, "/d"...), f.TaskParent-1, 10)
+		}
 		buffer = strconv.AppendUint(append(buffer, "/task"...), f.Node, 10)
 		buffer = append(buffer, '-')
 	} else {
@@ -50,14 +55,21 @@ const (
 
 // task is a directory that one worker fills.
 type task struct {
-	directory uint64
-	fileCount int // Accessed only by the worker.
+	directory, parent uint64
+	fileCount         int // Accessed only by the worker.
 	// deletedCount reaches TaskFileCount when the directory is empty and will not be used again.
 	deletedCount atomic.Int64
 }
 
+// origin is the path at which a file was written. It differs from the published one for a task's result.
+type origin struct {
+	written  publishedFile
+	isLinked bool
+}
+
 type retainedFile struct {
 	publishedFile
+	origin
 	task *task
 	// expiry is the time of the read, and then of the deletion.
 	expiry      time.Duration
@@ -114,6 +126,7 @@ type publishWorker struct {
 
 type arrival struct {
 	publishedFile
+	origin
 	scheduled time.Duration
 	byRename  bool
 }
@@ -158,7 +171,7 @@ func (w *publishWorker) publishFiles(ctx context.Context) {
 		if !w.writes.record(w.node.index, next.scheduled, next.Size, w.writeFile(&next)) {
 			continue
 		}
-		if !w.scheduleRead(retainedFile{publishedFile: next.publishedFile, task: w.task}) {
+		if !w.scheduleRead(retainedFile{publishedFile: next.publishedFile, origin: next.origin, task: w.task}) {
 			return
 		}
 		w.accessColdFiles(next.getKey())
@@ -170,11 +183,28 @@ func (w *publishWorker) publishFiles(ctx context.Context) {
 }
 
 func (w *publishWorker) writeFile(next *arrival) error {
+	sharedDirectory := next.Directory
 	if next.InTask {
 		if err := w.assignTask(&next.publishedFile); err != nil {
 			return err
 		}
 	}
+	next.written = next.publishedFile
+	const resolution = 1 << 32
+	draw := mixKey(w.Seed, next.getKey())
+	if err := w.writeInDirectory(next); err != nil || !next.InTask || float64(draw%resolution) >= w.ResultShare*resolution {
+		return err
+	}
+	next.InTask, next.Directory, next.isLinked = false, sharedDirectory, draw/resolution%2 == 0
+	w.temporaryPath = next.formatPath(w.temporaryPath, w.root, finalSuffix)
+	if next.isLinked {
+		return requireExistence(linkPath(w.path, w.temporaryPath))
+	}
+	return requireExistence(renamePath(w.path, w.temporaryPath))
+}
+
+// writeInDirectory leaves the file's path in w.path.
+func (w *publishWorker) writeInDirectory(next *arrival) error {
 	w.path = next.formatPath(w.path, w.root, finalSuffix)
 	if !next.byRename {
 		return requireExistence(w.createFile(w.path, next))
@@ -201,13 +231,16 @@ func (w *publishWorker) createFile(path cPath, next *arrival) error {
 func (w *publishWorker) assignTask(next *publishedFile) error {
 	if w.task == nil || w.task.fileCount == w.TaskFileCount {
 		next.Directory = next.Sequence
+		if w.ResultShare > 0 {
+			next.TaskParent = 1 + next.getKey()%uint64(w.DirectoryCount)
+		}
 		if err := os.Mkdir(string(next.appendDirectory(nil, w.root)), 0o755); err != nil {
 			return err
 		}
-		w.task = &task{directory: next.Directory}
+		w.task = &task{directory: next.Directory, parent: next.TaskParent}
 	}
 	w.task.fileCount++
-	next.Directory = w.task.directory
+	next.Directory, next.TaskParent = w.task.directory, w.task.parent
 	return nil
 }
 
@@ -275,8 +308,12 @@ func (w *publishWorker) deleteFiles(operation *operationRecorder, now time.Durat
 		w.path = expired.formatPath(w.path, w.getDeletingRoot(expired), finalSuffix)
 		start := readClock()
 		err := unlinkPath(w.path)
-		if err == nil && expired.InTask && expired.task.deletedCount.Add(1) == int64(w.TaskFileCount) {
-			w.path = append(expired.appendDirectory(w.path[:0], w.getDeletingRoot(expired)), 0)
+		if err == nil && expired.isLinked {
+			w.path = expired.written.formatPath(w.path, w.getDeletingRoot(expired), finalSuffix)
+			err = unlinkPath(w.path)
+		}
+		if err == nil && expired.written.InTask && expired.task.deletedCount.Add(1) == int64(w.TaskFileCount) {
+			w.path = append(expired.written.appendDirectory(w.path[:0], w.getDeletingRoot(expired)), 0)
 			err = wrapError("rmdir", w.path, unix.Rmdir(w.path.String()))
 		}
 		operation.record(w.node.index, start, 0, requireExistence(err))

@@ -54,6 +54,10 @@ func renamePath(source, target cPath) error {
 	return wrapErrno("rename", source, errno)
 }
 
+func linkPath(source, target cPath) error {
+	return wrapError("link", source, unix.Link(source.String(), target.String()))
+}
+
 func unlinkPath(path cPath) error {
 	_, _, errno := unix.Syscall(unix.SYS_UNLINKAT, currentDirectory, uintptr(unsafe.Pointer(&path[0])), 0)
 	return wrapErrno("unlink", path, errno)

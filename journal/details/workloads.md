@@ -11,6 +11,7 @@ This completes [Benchmarks](../../docs/performance.md#workloads), as of commit e
 | `--workers` | 32 open, 4 closed | Threads per mount |
 | `--median-size`, `--mean-size`, `--max-size` | 3 KiB, 30 KiB, 16 MiB | Log-normal file size |
 | `--directories`, `--skew` | 256, 1 | Shared directories and their Zipf exponent. The first gets 16% of the files |
+| `--result-share` | 0 | Fraction of a task's files that are renamed or linked, half each, into a shared directory. Task directories are then hashed over the shared ones. A workflow engine resembles `--task-share 1 --task-files 8 --result-share 0.25` |
 | `--task-share`, `--task-files` | 0, 100 | Fraction of files in a directory that one worker creates and fills, and its size |
 | `--rename-share` | 0.1 | Fraction written under a temporary name and renamed |
 | `--retention` | 10s | Age at deletion; 0 disables it |

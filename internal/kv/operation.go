@@ -137,6 +137,16 @@ func (o *Operation) RequireEmpty(span Span) {
 	o.conditions = appendWithCapacity(o.conditions, commonWidth, newEmptyCondition(span))
 }
 
+// RequireNotEmpty adds the condition that span holds a key.
+func (o *Operation) RequireNotEmpty(span Span) {
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, condition{span: span, result: pb.Compare_GREATER})
+}
+
+// RequireValues adds the condition that span holds a key, and that all its keys have value, which is not empty.
+func (o *Operation) RequireValues(span Span, value []byte) {
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, condition{span: span, result: pb.Compare_EQUAL, value: value})
+}
+
 // RequireNoneNewer adds the condition that no key in span was put after revision. Deletions pass.
 func (o *Operation) RequireNoneNewer(span Span, revision int64) {
 	o.conditions = appendWithCapacity(o.conditions, commonWidth, condition{span: span, result: pb.Compare_LESS, revision: revision + 1})

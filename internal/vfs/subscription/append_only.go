@@ -7,6 +7,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 // A node that only appends to a file needs its size only for the position after an append. That cannot be exact while another node has an
@@ -89,6 +90,29 @@ func (m *Manager) AnnounceAppend(inode *metacache.Inode) bool {
 		n.notifier.isDelegate.Store(true)
 	}
 	return isBusy
+}
+
+// delegatesLifetime is far below the time from a node's failure to its revocation, so no revoked node's key passes for a delegate.
+const delegatesLifetime = 250 * time.Millisecond
+
+// commitDelegated commits a shared append on the condition that its round would be delegated, which saves that round's read. It
+// returns kv.ErrConflict if that is unlikely or false.
+func (m *Manager) commitDelegated(operation *kv.Operation, change txn.Change) (txn.Revision, error) {
+	n := m.files.GetSubscription(change.Inode)
+	o := &n.notifier
+	if !change.IsSharedAppend || o.isDue() || m.incarnation.Now() > time.Duration(o.knownAt.Load())+delegatesLifetime || !n.subscription.isOpenOnlyForAppends() {
+		return txn.Revision{}, kv.ErrConflict
+	}
+	conditionCount := operation.CountConditions()
+	defer operation.TruncateConditions(conditionCount)
+	if !m.config.Locks.TryRequireDelegates(operation, n.inode.GetNumber(), o.getKnownSubscribers()) {
+		return txn.Revision{}, kv.ErrConflict
+	}
+	revision, err := m.config.Transactions.Commit(operation)
+	if err == nil {
+		o.noteChange(change, revision, false, operation.GetFormerHolders())
+	}
+	return revision, err
 }
 
 // WasLastRoundDelegated reports whether another node will refresh this kernel for the appends of the last round, and no handle reads the file.

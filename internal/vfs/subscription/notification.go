@@ -51,8 +51,10 @@ type notifier struct {
 	hasOtherChange, isDelegate atomic.Bool
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
 	knownSubscribers atomic.Pointer[lock.Subscribers]
-	lastInline       atomic.Pointer[inlineNotifications]
-	postponement     postponement
+	// knownAt is a boot time before that round.
+	knownAt      atomic.Int64
+	lastInline   atomic.Pointer[inlineNotifications]
+	postponement postponement
 	// mayHaveRemoteHandle matters only under the lock of the file's creation; see new_output.go.
 	mayHaveRemoteHandle atomic.Bool
 }
@@ -162,6 +164,9 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 	n := m.files.GetSubscription(change.Inode)
 	o := &n.notifier
 	n.askForFormerHolders(operation)
+	if revision, err = m.commitDelegated(operation, change); !errors.Is(err, kv.ErrConflict) {
+		return revision, err
+	}
 	commit := func(operation *kv.Operation, recipients []uint64) {
 		m.config.Locks.PlanNotifications(operation, n.inode.GetNumber(), recipients)
 		if revision, err = m.config.Transactions.Commit(operation); err == nil {
@@ -274,6 +279,7 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 		if record := n.inode.GetRecord(); !txn.GetRecordRevision(record).Precedes(revision) {
 			round.Version = encodeKernelVersion(record)
 		}
+		defer o.knownAt.Store(int64(m.incarnation.Now()))
 		subscribers, err := m.notifyOrDelegate(ctx, n, round)
 		if err == nil && round.MayDelegate && !subscribers.IsDelegated && o.isDelegate.Load() && n.HasReader() { // The earlier rounds have skipped this node too.
 			err = m.files.RefreshKernelCopy(ctx, n.inode)

@@ -155,6 +155,8 @@ func (s *Store) isViolated(compare *pb.Compare) bool {
 	pairs := s.pairs[first:end]
 	if compare.Target == pb.Compare_VALUE && compare.Result == pb.Compare_LESS {
 		return len(pairs) == 0 || bytes.Compare(pairs[0].Value, compare.GetValue()) >= 0
+	} else if compare.Target == pb.Compare_VALUE && compare.Result == pb.Compare_EQUAL {
+		return len(pairs) == 0 || slices.ContainsFunc(pairs, func(pair *mvccpb.KeyValue) bool { return !bytes.Equal(pair.Value, compare.GetValue()) })
 	} else if compare.Target != pb.Compare_MOD {
 		panic("memstore: comparison " + compare.String() + " is not implemented")
 	}

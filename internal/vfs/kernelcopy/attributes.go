@@ -88,7 +88,9 @@ func (n *File) NoteVersions(known, record *meta.Inode) {
 	if newer.Links == 0 && older.Parent != 0 && newer.IsDirectory() {
 		n.lastParent.CompareAndSwap(0, older.Parent)
 	}
-	if n.inode.GetMode() == metacache.Unlocked && (newer.Size != older.Size || !acl.HasSamePermissions(older, newer)) {
+	// A compaction leaves the size that programs see unchanged. It hints at appends, which matters only for the fills of a reader.
+	isCompaction := older.SharedAppend && newer.SharedAppend && newer.Size > older.Size && n.subscription.IsOpenOnlyForAppends()
+	if n.inode.GetMode() == metacache.Unlocked && ((newer.Size != older.Size && !isCompaction) || !acl.HasSamePermissions(older, newer)) {
 		n.mayBeStale.Store(true)
 	}
 }

@@ -115,6 +115,9 @@ func (m *Manager) commitDelegated(operation *kv.Operation, change txn.Change) (t
 	return revision, err
 }
 
+// IsOpenOnlyForAppends reports whether no handle reads the file.
+func (n *File) IsOpenOnlyForAppends() bool { return n.subscription.isOpenOnlyForAppends() }
+
 // WasLastRoundDelegated reports whether another node will refresh this kernel for the appends of the last round, and no handle reads the file.
 func (n *File) WasLastRoundDelegated() bool {
 	return n.notifier.getKnownSubscribers().IsDelegated && n.subscription.isOpenOnlyForAppends()

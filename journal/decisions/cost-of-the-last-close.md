@@ -76,11 +76,38 @@ A later series beside more load gave 5.6; 6.3; 6.1, then 4.2; 4.7; 6.9 with all 
 - The first benchmark scanned its own process. Each kept file lengthened the next scan, to 4.5 ms. A node now keeps no files for its own threads.
 - Remembering that an id was no process would be wrong: `fork` assigns the id before the process is visible.
 
-## Next
+## Fewer scans
 
-The gains are estimates.
+These ran on 4 cores of a loaded machine, in three alternating runs. *Share* is of all CPU time of `bench publish --workers 16` on 6 mounts; [the method](cpu-time-of-a-file.md) has more.
 
-1. Scan after the data is on the disk, or use any scan that began since the FLUSH. Closes then share a scan without waiting, perhaps two or three on a network disk. `NoteClose` must move into the publication.
-2. The children of package `childcall` are new processes, and each node of the machine reads their status. Fewer of them would save up to 2% with 48 mounts.
-3. Skip known descriptors of a process with one thread, if a shared table can be excluded. That would remove most of the quadratic cost of 1,000 outputs.
-4. The other reads of `/proc` took 3% of all CPU time with 6 mounts: the stack at a handle's first WRITE 1.2%, and the call at GETATTR 1.1%, at an open 0.4% and at a WRITE 0.2%. An open stack file would save a quarter of the first.
+A descriptor costs at least this much, in µs, for a table of 130. So only the number of reads can fall.
+
+| | Kept fdinfo file | Its listing | Open, read and close | `statx` of the link | `readlink` | `kcmp` |
+|---|---|---|---|---|---|---|
+| In a loop | 1.0 | 0.4 | 5.5 | 2.7 | 2.8 | 1.2 |
+| After 64 MiB of other accesses | 2.6 | 1.1 | 6.8 | 3.4 | 3.1 | 1.3 |
+
+The shell with 1,000 outputs was slow because it closes four descriptors of each: after the open, after a redirection, and two in `exec N>&-`. The other program closed one.
+
+| Change | Why it stays exact | Without | With |
+|---|---|---|---|
+| **The numbers that had the inode, and the lowest free ones, are read first** | One descriptor that is read now proves "not last". Otherwise the whole scan follows | 1,000 outputs: 10.1; 9.9; 8.3 s | 4.3; 3.4; 3.7 |
+| **The node's own mount table is cached** | `poll` reports each change of the namespace, and mount ids are unique across namespaces | With 46 more mounts: 5.1; 3.6; 4.4 s. 500 times `echo x > NEW`: 635; 479; 723 ms | 3.0; 3.3; 3.1 s, and 359; 375; 361 ms. 0.5.0 took 1.3; 1.0; 1.0 s, and 816; 526; 514 ms |
+| **From 24 descriptors, the disk write precedes the scan and overlaps its wait** | The scan still begins after all its FLUSH requests | With 100 more descriptors: share 11.0; 11.2; 11.5%, writer p50 30.0; 29.1; 27.4 ms | 10.5; 11.2; 10.3%, and 27.5; 24.2; 28.5 ms. More closes should share a scan on a slower disk, which was not timed |
+| **A new process of another session has not inherited the file** | A child keeps its parent's session, or starts one with a new id | Share of the search for descendants: 1.5; 1.4; 1.5% | 0.3; 0.3; 0.2% |
+| **A wrap-around of the ids leaves two ranges** | The samples count it | Each open output read the children of all threads | Not timed. `pid_max` can be 32,768, and each refresh of a directory takes an id |
+| The dense part of a table is read without a listing (the commit "Read the dense part of a descriptor table without a listing") | A closed number gives `ENOENT` | Share 10.9; 10.7; 10.6% | 10.0; 10.3; 10.0%, and no gain for 1,000 outputs. Removed: it depended on the kernel's directory positions |
+
+I had expected 30% from the last row. The listing probably warms the caches for the reads.
+
+## What is left
+
+A last close still reads every descriptor. These were rejected on paper:
+
+| Option | Verdict |
+|---|---|
+| An eBPF iterator, or the file's reference count | The product uses [no eBPF](exclusion-that-the-kernel-decides.md) |
+| Compare with `kcmp` against sorted files of the node | A comparison costs half a read, and closes could not share it |
+| With one thread, skip the known descriptors of this mount | It would remove the remaining 2 s of 1,000 outputs, but nothing cheap excludes a process that shares the table |
+| The nodes of one machine share their scans through memory | It would remove most of the cost from 48 mounts on one machine. Only a benchmark closes files on many mounts in one process, and each node would trust the others' scans |
+| A synchronous request in the last `fput`, through an `flock` that the kernel releases | The FLUSH must already report errors, so each file would take a second commit |

@@ -21,7 +21,7 @@ Reading was not enough: L11's test still tore an append after 20 s. A read of an
 so the kernel still needed the mmap lock. For an append, the node now finds those pages in `pagemap` and takes a write fault on each, with a `process_vm_writev` whose source is null and so copies nothing.
 That makes the untouched part of such a buffer resident in the caller. An untouched mapping that is read-only keeps the zero page, and counts as evicted below.
 
-The reads run on an isolated thread, because the buffer can be a mapping of this mount. `RLIMIT_FSIZE` also ends a call without a request, which the plan had missed, so the length takes it into account.
+The reads run on an isolated thread unless `pagemap` shows only resident anonymous pages, because the buffer can be a mapping of this mount. `RLIMIT_FSIZE` also ends a call without a request, which the plan had missed, so the length takes it into account.
 With every length known, the handling of unknown ones went: three timeouts, and the guess that a rename holds the kernel's lock.
 
 ## What remains

@@ -18,6 +18,9 @@ const (
 	// delayPerDescriptor bounds that wait at some 30 times the cost of the previous scan.
 	delayPerDescriptor = 40 * time.Microsecond
 	maxScanDelay       = 50 * time.Millisecond
+	// A scan of minAwaitedTableLength descriptors takes a quarter of otherScanDelay, which is the resolution of the runtime's timers.
+	otherScanDelay        = time.Millisecond
+	minAwaitedTableLength = 64
 )
 
 // descriptorScan is one pass over the descriptors of a process, for all its threads that asked before the pass began.
@@ -54,7 +57,7 @@ func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode ui
 	if r.tables.isLarge(process) {
 		requestTime := scanresult.ReadClock()
 		writeData()
-		isAbsent = r.scans.results.Load().ProvesAbsence(process, requestTime, inode)
+		isAbsent = r.isAbsentFromOtherScan(process, requestTime, inode)
 	}
 	if endClose = func() {}; !isAbsent {
 		scan := r.runSharedScan(process, inode)
@@ -65,6 +68,18 @@ func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode ui
 		descriptors, err = r.FindWritableDescriptors(thread, inode)
 	}
 	return descriptors, endClose, err
+}
+
+// isAbsentFromOtherScan waits once for a running scan. Otherwise all nodes would scan from the start of one until its end.
+func (r *Reader) isAbsentFromOtherScan(process uint32, requestTime time.Duration, inode uint64) bool {
+	results := r.scans.results.Load()
+	if results.ProvesAbsence(process, requestTime, inode) {
+		return true
+	} else if r.tables.countEntries(process) < minAwaitedTableLength || !results.HasRecentStart(process, requestTime, otherScanDelay) {
+		return false
+	}
+	_ = wait.Sleep(context.Background(), otherScanDelay)
+	return results.ProvesAbsence(process, requestTime, inode)
 }
 
 // runSharedScan returns a scan that has begun after the call, and is done.
@@ -78,7 +93,7 @@ func (r *Reader) runSharedScan(process uint32, inode uint64) *descriptorScan {
 	}
 	r.scans.beginScan(process, scan)
 	var result scanresult.Result
-	startTime, descriptorCount := scanresult.ReadClock(), 0
+	startTime, descriptorCount := r.scans.results.Load().NoteStart(process), 0
 	scan.err = r.scanDescriptors(process, func(entry descriptorEntry, info []byte) {
 		descriptorCount++
 		result.AddInode(entry.inode)

@@ -91,7 +91,33 @@ func (r *Result) setField(offset int, value uint64) { binary.NativeEndian.PutUin
 
 func getSlotOffset(process uint32) int64 { return int64(process%slotCount) * int64(len(Result{})) }
 
-// Publish stores the result of a complete scan of process, which began after ReadClock had returned startTime.
+// getStartOffset locates the start time of the latest scan that has begun in the slot of process. Those times follow the results.
+func getStartOffset(process uint32) int64 {
+	return slotCount*int64(len(Result{})) + int64(process%slotCount)*8
+}
+
+// NoteStart precedes a scan of process, and returns the argument for Publish.
+func (t *Table) NoteStart(process uint32) (startTime time.Duration) {
+	if startTime = ReadClock(); t != nil {
+		var encoded [8]byte
+		binary.NativeEndian.PutUint64(encoded[:], uint64(startTime))
+		_, _ = unix.Pwrite(t.file, encoded[:], getStartOffset(process)) // A failure only costs scans.
+	}
+	return startTime
+}
+
+// HasRecentStart guesses whether a scan of process has begun after since, and less than maxAge ago.
+func (t *Table) HasRecentStart(process uint32, since, maxAge time.Duration) bool {
+	if t == nil {
+		return false
+	}
+	var encoded [8]byte
+	_, _ = unix.Pread(t.file, encoded[:], getStartOffset(process)) // A failure leaves the time 0.
+	startTime, now := time.Duration(binary.NativeEndian.Uint64(encoded[:])), ReadClock()
+	return startTime > max(since, now-maxAge) && startTime <= now
+}
+
+// Publish stores the result of a complete scan of process, which began after NoteStart had returned startTime.
 func (t *Table) Publish(process uint32, startTime time.Duration, result *Result) {
 	if t == nil {
 		return

@@ -3,6 +3,7 @@ package scanresult
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -34,6 +35,16 @@ func TestOnlyALaterIntactScanOfTheProcessProvesAbsence(t *testing.T) {
 	_, err := unix.Pwrite(scanner.file, []byte{0}, getSlotOffset(process)+int64(index))
 	require.NoError(t, err)
 	require.False(t, closer.ProvesAbsence(process, 0, openInode), "a torn result")
+}
+
+func TestStartIsRecentOnlyWithinBothBounds(t *testing.T) {
+	table := openTable(t, t.TempDir()+"/scans")
+	require.False(t, table.HasRecentStart(7, 0, time.Hour))
+	startTime := table.NoteStart(7)
+	require.True(t, table.HasRecentStart(7, startTime-1, time.Hour))
+	require.False(t, table.HasRecentStart(7, startTime, time.Hour))
+	require.False(t, table.HasRecentStart(7, 0, 0))
+	require.False(t, table.HasRecentStart(8, 0, time.Hour))
 }
 
 func TestOpenRefusesAFileThatOthersCanWrite(t *testing.T) {

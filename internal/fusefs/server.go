@@ -19,7 +19,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
-	"github.com/leasefs/leasefs/internal/fusefs/scanresult"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
@@ -87,11 +86,6 @@ type Server struct {
 func NewServer() *Server {
 	vmpause.Start()
 	procinfo.GrowOwnDescriptorTable()
-	if results, err := scanresult.Open(scanresult.Path); err == nil {
-		procinfo.Host.ShareScans(results)
-	} else {
-		slog.Info("the closes of a process with many descriptors will take longer", "error", err)
-	}
 	return &Server{proc: procinfo.Host, callers: callerGate{proc: procinfo.Host}, ready: make(chan struct{})}
 }
 

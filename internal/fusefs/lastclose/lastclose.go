@@ -8,7 +8,7 @@
 // passed through a socket, or a child's descriptor with O_CLOEXEC, which every concurrent fork and exec has for a moment. It lasts
 // until the next write or FLUSH, or until the absence of a RELEASE shows it.
 //
-// The only lock is that of a File, under which /proc is read and a Matcher and the writeData of IsLastClose run.
+// The only lock is that of a File, under which /proc is read and a Matcher and a ScanDelay run.
 package lastclose
 
 import (
@@ -43,8 +43,7 @@ func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) 
 }
 
 // IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH. The caller calls endClose before its reply.
-// writeData precedes a long search.
-func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher, writeData func()) (isLast bool, endClose func()) {
+func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher, delay procinfo.ScanDelay) (isLast bool, endClose func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	process := proc.ReadProcessID(closer)
@@ -56,7 +55,7 @@ func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher
 		f.holders = append(f.holders, closer)
 		return false, func() {}
 	}
-	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode, writeData)
+	descriptors, endClose, err := proc.FindCallersWritableDescriptors(process, closer, f.inode, delay)
 	if err != nil || f.isAmong(proc, matcher, closer, descriptors, true) {
 		f.holders = append(f.holders, closer)
 		return false, endClose

@@ -34,7 +34,7 @@ type singleOpen struct{}
 func (singleOpen) MayHaveOwn(uint32, []procinfo.WritableDescriptor) bool { return true }
 
 func isLastClose(file *lastclose.File, closer uint32) bool {
-	isLast, endClose := file.IsLastClose(procinfo.Host, closer, singleOpen{}, func() {})
+	isLast, endClose := file.IsLastClose(procinfo.Host, closer, singleOpen{}, func(<-chan struct{}) {})
 	endClose()
 	return isLast
 }

@@ -157,18 +157,12 @@ func (c *descriptorTables) readInfo(table *descriptorTable, number int, buffer [
 	return unix.Pread(file, buffer, 0)
 }
 
+// isLarge is a guess, which is false while a scan has the table of thread.
 func (c *descriptorTables) isLarge(thread uint32) bool {
-	return c.countEntries(thread) >= minLargeTableLength
-}
-
-// countEntries guesses the number of descriptors of thread. It returns 0 while a scan has the table.
-func (c *descriptorTables) countEntries(thread uint32) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if table := c.idle[thread]; table != nil {
-		return len(table.entries)
-	}
-	return 0
+	table := c.idle[thread]
+	return table != nil && len(table.entries) >= minLargeTableLength
 }
 
 // takeTable returns nil if thread has no idle table.

@@ -12,12 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/fusefs/scanresult"
 )
 
 func findOwnDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
-	descriptors, endClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), thread, inode, func() {})
+	descriptors, endClose, err := Host.FindCallersWritableDescriptors(uint32(os.Getpid()), thread, inode, func(<-chan struct{}) {})
 	endClose()
 	return descriptors, err
 }
@@ -58,30 +56,38 @@ func TestScanWaitsOnlyForTheClosesOfThePreviousOne(t *testing.T) {
 	})
 }
 
-func TestScanOfAnotherNodeCountsOnlyIfItBeginsAfterTheClose(t *testing.T) {
-	closer, s := startLargeShell(t)
-	other := &Reader{root: "/proc", isHost: true}
-	defer other.tables.closeIdleTables()
-	path := t.TempDir() + "/scans"
-	for _, reader := range []*Reader{closer, other} {
-		results, err := scanresult.Open(path)
-		require.NoError(t, err)
-		reader.ShareScans(results)
+func TestClosesShareTheScanAfterTheFirstDelay(t *testing.T) {
+	contentByPath := map[string]string{}
+	for number := range minLargeTableLength {
+		contentByPath[fmt.Sprint("7/fdinfo/", number)] = fmt.Sprintf("pos:\t0\nflags:\t01\nmnt_id:\t1\nino:\t%d\n", number)
 	}
-	countDescriptors := func(reader *Reader, inode uint64, writeData func()) int {
-		descriptors, endClose, err := reader.FindCallersWritableDescriptors(s.process, s.process, inode, writeData)
-		endClose()
+	reader := createFake(t, contentByPath)
+	synctest.Test(t, func(t *testing.T) {
+		defer reader.tables.closeIdleTables()
+		_, err := reader.FindWritableDescriptors(7, 0)
 		require.NoError(t, err)
-		return len(descriptors)
-	}
-	scanOnOtherNode := func() { countDescriptors(other, 1, func() {}) }
-
-	scanCount := closer.tables.idle[s.process].scanCount
-	require.Zero(t, countDescriptors(closer, s.inode, scanOnOtherNode))
-	require.Equal(t, scanCount, closer.tables.idle[s.process].scanCount, "the close needs no scan of its own")
-	s.runLine(`exec 200> "$0"`)
-	require.Equal(t, 1, countDescriptors(closer, s.inode, func() {}), "after an earlier scan")
-	require.Equal(t, 1, countDescriptors(closer, s.inode, scanOnOtherNode), "after a scan that has found the inode")
+		start := time.Now()
+		var group sync.WaitGroup
+		// The first close never ends its own delay.
+		for inode, duration := range []time.Duration{time.Hour, 10 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond} {
+			group.Go(func() {
+				descriptors, endClose, err := reader.FindCallersWritableDescriptors(7, 7, uint64(inode), func(scanned <-chan struct{}) {
+					select {
+					case <-scanned:
+					case <-time.After(duration):
+					}
+				})
+				defer endClose()
+				assert.NoError(t, err)
+				assert.Len(t, descriptors, 1)
+				assert.Equal(t, 11*time.Millisecond, time.Since(start))
+			})
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+		assert.Equal(t, 2, reader.tables.idle[7].scanCount)
+		assert.Empty(t, reader.scans.queues)
+	})
 }
 
 func TestSharedScansBeginAfterEachOfTheirCalls(t *testing.T) {

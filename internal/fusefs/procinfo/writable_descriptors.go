@@ -13,13 +13,23 @@ type WritableDescriptor struct {
 
 // FindWritableDescriptors returns the descriptors of thread for inode, on any file system. A thread that has exited has none.
 // It may run for the FLUSH of an execve(2): unlike the links in fd/, fdinfo/ does not take the lock that the caller then holds.
-func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) (descriptors []WritableDescriptor, err error) {
+func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
+	found := descriptorsByInode{inode: nil}
+	_, err := r.addWritableDescriptors(thread, found)
+	return found[inode], err
+}
+
+type descriptorsByInode map[uint64][]WritableDescriptor
+
+// addWritableDescriptors adds those of the inodes that are keys of found. descriptorCount includes all others.
+func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) (descriptorCount int, err error) {
 	err = r.scanDescriptors(thread, func(entry descriptorEntry, info []byte) {
-		if entry.inode == inode {
-			descriptors = appendIfWritable(descriptors, entry.number, info)
+		descriptorCount++
+		if descriptors, isRequested := found[entry.inode]; isRequested {
+			found[entry.inode] = appendIfWritable(descriptors, entry.number, info)
 		}
 	})
-	return descriptors, err
+	return descriptorCount, err
 }
 
 func appendIfWritable(descriptors []WritableDescriptor, number int, info []byte) []WritableDescriptor {

@@ -100,6 +100,15 @@ The shell with 1,000 outputs was slow because it closes four descriptors of each
 
 I had expected 30% from the last row. The listing probably warms the caches for the reads.
 
+On 48 mounts and 32 quiet cores, 134081d5 then reached 7,874; 7,451; 8,355 files/s against 8,021; 8,961; 10,163 for 0.5.0. Its writer p99 at 4,500 files/s was 28; 17; 15 ms against 24; 18; 18.
+In one profile of 48 mounts on a loaded machine, the search had a share of 10%. The nodes used 3.5 times the generator's CPU time, 3.0 without the search, and 3.0 in 0.5.0. So the search is the whole remaining gap.
+
+### Rejected: scans that the nodes of a machine share
+
+The commits "Share the result of a long descriptor scan among the nodes of a machine" and "Wait once for another node's running scan of a large table" published each scan as a checksummed Bloom filter in `/dev/shm`.
+A close used any result that began after its FLUSH. With 6 mounts and 100 more descriptors, the share fell from 10.5; 11.0; 9.6% to 8.8; 8.7; 8.9%, and with the second commit to 8.1% in one run.
+The gain should grow with the machine's rate of closes, and was not measured on 48 mounts. It was removed because it helps only a process that uses several mounts, as the benchmark does, and each node would trust the others' scans.
+
 ## What is left
 
 A last close still reads every descriptor. These were rejected on paper:
@@ -109,5 +118,4 @@ A last close still reads every descriptor. These were rejected on paper:
 | An eBPF iterator, or the file's reference count | The product uses [no eBPF](exclusion-that-the-kernel-decides.md) |
 | Compare with `kcmp` against sorted files of the node | A comparison costs half a read, and closes could not share it |
 | With one thread, skip the known descriptors of this mount | It would remove the remaining 2 s of 1,000 outputs, but nothing cheap excludes a process that shares the table |
-| The nodes of one machine share their scans through memory | It would remove most of the cost from 48 mounts on one machine. Only a benchmark closes files on many mounts in one process, and each node would trust the others' scans |
 | A synchronous request in the last `fput`, through an `flock` that the kernel releases | The FLUSH must already report errors, so each file would take a second commit |

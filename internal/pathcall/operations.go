@@ -21,6 +21,9 @@ type answer struct {
 }
 
 func (w walker) runCall(ctx context.Context, c *call) (result answer, err error) {
+	if w.credentials.isPrivileged && c.flags&flagHasUnprivilegedRealUser != 0 { // The kernel also walks as that user.
+		return result, errDeclined
+	}
 	file, err := w.resolvePath(ctx, c.start.inode, c.path, c.flags&flagFollowsLink != 0)
 	if err != nil {
 		return result, err
@@ -70,8 +73,7 @@ func (w walker) getAttributes(ctx context.Context, inode uint64) (fuse.Attr, err
 // checkAccess declines W_OK, which depends on the state of the superblock.
 func (w walker) checkAccess(file *vfs.Attributes, c *call) error {
 	mode := c.modeOrBufferBytes
-	if mode&^(unix.R_OK|unix.X_OK) != 0 || (mode&unix.X_OK != 0 && isRegular(file) && w.mount.isNoExec) ||
-		(w.credentials.isPrivileged && c.flags&flagHasUnprivilegedRealUser != 0) || !w.credentials.mayAccess(file, mode) {
+	if mode&^(unix.R_OK|unix.X_OK) != 0 || (mode&unix.X_OK != 0 && isRegular(file) && w.mount.isNoExec) || !w.credentials.mayAccess(file, mode) {
 		return errDeclined
 	}
 	if mode != 0 && !isRegular(file) && !isDirectory(file) { // A cgroup can refuse a device.

@@ -57,6 +57,13 @@ func TestCallsFollowChangesOfTheCaller(t *testing.T) {
 		p.requireSystemCall(unix.SYS_SETRESUID, integer(-1), integer(user), integer(-1))
 		p.requireErrno(unix.EACCES, unix.AT_FDCWD, private+"/file")
 	})
+	runCase("real user", func(t *testing.T, p process) {
+		p.requireSystemCall(unix.SYS_SETRESUID, integer(user), integer(-1), integer(-1))
+		p.requireAnswer(unix.AT_FDCWD, private+"/file")
+		for _, name := range []string{"file", "absent"} {
+			require.Equal(t, unix.EACCES, p.callFunction("access", text(private+"/"+name), integer(unix.F_OK)).Errno, name)
+		}
+	})
 	runCase("unprivileged unshare", func(_ *testing.T, p process) {
 		p.becomeUser(user, user)
 		p.requireAnswer(unix.AT_FDCWD, outer.local+"/public")

@@ -118,7 +118,8 @@
 //     work is adopted
 //   - "L" | inode, 1, incarnation | Empty: a shared lock. In version 4, the byte 1: a lock of only the size and extents
 //   - "L" | inode, 2, incarnation, sequence | Empty: the position of a node's waiters for the inode lock. In version 4 it can offer a
-//     write to the nodes ahead of it: uint offset, uint attribute version, and chunks with one chunk, whose blocks are in no log
+//     write to the nodes ahead of it: uint offset, uint attribute version, int time, and chunks with one chunk, whose blocks
+//     are in no log
 //   - "P" | inode, incarnation | Empty: the file or directory is open
 //   - "n" | inode, incarnation | A subscription: the file is open for reading. Empty, or the uint attribute version that the node's
 //     kernel has

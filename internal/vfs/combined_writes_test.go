@@ -24,6 +24,7 @@ import (
 const slotBytes, firstSlotOffset = 5000, meta.ExtentBlockSize - 12_000
 
 type slotWriter struct {
+	fs            *vfs.FileSystem
 	handle        *vfs.Handle
 	isPartitioned atomic.Bool
 	// isSlow delays each request to the store by 100 ms.
@@ -57,12 +58,13 @@ func newContendedFile(t *testing.T, nodeCount int) *contendedFile {
 	f.inode = inode
 	for index := range f.writers {
 		w := &f.writers[index]
-		w.handle = openFile(t, startNode(t, f.volume, func() memstore.Delivery {
+		w.fs = startNode(t, f.volume, func() memstore.Delivery {
 			if w.isSlow.Load() {
 				return memstore.Delivery{RequestDelay: 100 * time.Millisecond}
 			}
 			return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: w.isPartitioned.Load()}
-		}), inode, writeOnly)
+		})
+		w.handle = openFile(t, w.fs, inode, writeOnly)
 	}
 	t.Cleanup(func() {
 		for index := range f.writers {
@@ -258,5 +260,29 @@ func TestOfferBeyondATruncatedSizeExtendsTheFile(t *testing.T) {
 		require.NoError(t, err)
 		f.overwriteAll('d')
 		require.Equal(t, "ddd", f.readSlots())
+	})
+}
+
+func TestCombinedWriteIsNotOlderThanItsInput(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := newContendedFile(t, 3), t.Context()
+		ahead, err := vfs.Start(ctx, vfs.Config{
+			Membership: f.volume.NewConfig(nil, nil), Volume: f.volume.Volume, Disk: f.volume.Disk, Kernel: cachelessKernel{},
+			WallClock: func() time.Time { return time.Now().Add(2 * time.Second) },
+		})
+		require.NoError(t, err)
+		defer func() { assert.NoError(t, ahead.Close(ctx)) }()
+		creator, _ := createFile(t, ahead, "input")
+		creator.Close()
+		input, err := f.writers[1].fs.Lookup(ctx, meta.RootInode, "input")
+		require.NoError(t, err)
+		waitForHead := f.startSlowHead()
+		require.NoError(t, f.writeSlot(ctx, 1, 1, 'x'))
+		require.NoError(t, f.writers[1].handle.Sync(ctx))
+		waitForHead()
+		output, err := f.reader.GetAttributes(ctx, f.inode)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, output.ModifyTime, input.ModifyTime)
 	})
 }

@@ -83,6 +83,7 @@ func (b *batch) applyOffers(ctx context.Context, offers []kv.Pair) (offerCount i
 		if err != nil || w.AttributeVersion != record.AttributeVersion || !isOverwrite(record, w.Offset, int(w.Data.ValidLength)) {
 			break
 		}
+		b.config.Clock.AdvanceTo(w.Time) // The new timestamps must not precede one that the offering node has seen.
 		offsets, chunks = append(offsets, w.Offset), append(chunks, w.Data)
 	}
 	if len(chunks) == 0 {

@@ -27,6 +27,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/inodelock"
 	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/monotonic"
 	"github.com/leasefs/leasefs/internal/vfs/subscription"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/vfs/writeback"
@@ -37,6 +38,7 @@ const skippedAfterFailure = 16
 
 // Config is the dependencies of a Combiner.
 type Config struct {
+	Clock        *monotonic.Clock
 	Transactions *txn.Manager
 	Appender     *appendbuffer.Appender
 	Data         *filedata.Writer
@@ -121,7 +123,8 @@ func (c *Combiner) TryWrite(ctx context.Context, n File, w Write) (isPublished b
 	chunks, err := c.storeData(ctx, n, w)
 	defer c.config.Storage.Allocator.FinishAllocation(chunks)
 	if err == nil {
-		b := batch{Combiner: c, file: n, own: w, offer: meta.OfferedWrite{Offset: w.Offset, AttributeVersion: record.AttributeVersion, Data: chunks[0]}.Encode()}
+		offer := meta.OfferedWrite{Offset: w.Offset, AttributeVersion: record.AttributeVersion, Time: c.config.Clock.GetNext(), Data: chunks[0]}
+		b := batch{Combiner: c, file: n, own: w, offer: offer.Encode()}
 		defer b.closeBuffer()
 		err = c.config.Transactions.Run(ctx, b.planAttempt)
 	}

@@ -118,6 +118,7 @@ func TestLayoutIsThatOfTheLibrary(t *testing.T) {
 
 func TestAttachRefusesUnsafeMemory(t *testing.T) {
 	require.False(t, newClient(t, unix.F_SEAL_GROW).tryAttach(), "the memory can shrink")
+	require.False(t, newClient(t, unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL).tryAttach(), "the memory can get holes")
 	for name, change := range map[string]func(c *client){
 		"size":           func(c *client) { require.NoError(t, unix.Ftruncate(c.descriptor, 2*channelBytes)) },
 		"version":        func(c *client) { c.memory.version++ },
@@ -135,6 +136,7 @@ func TestAttachRefusesUnsafeMemory(t *testing.T) {
 		require.False(t, c.server.HandleRequest(c.thread, attachXattr+suffix), suffix)
 	}
 	require.True(t, c.tryAttach())
+	require.ErrorIs(t, unix.Fallocate(c.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, channelBytes), unix.EPERM)
 }
 
 func TestCallsNeedAnOpenStartAndValidArguments(t *testing.T) {
@@ -171,25 +173,22 @@ func TestCallsNeedAnOpenStartAndValidArguments(t *testing.T) {
 }
 
 func TestPollerAnswersOnlyFromKnownStarts(t *testing.T) {
-	c := newClient(t, unix.F_SEAL_SHRINK)
-	c.tree.isPolling.Store(true)
-	rootDescriptor := c.memory.arguments.rootDescriptor
-	runPolledCall := func(from start) (isAnswered bool) {
-		c.memory.arguments.rootDescriptor = rootDescriptor
-		if !c.server.HandleRequest(c.thread, submitXattr) {
-			c.memory.callSequence.Store(0)
-			c.tryAttach()
-		}
-		c.writeStat(from, rootDescriptor, "name")
+	runPolledCall := func(inodeOffset uint64) (isAnswered bool) {
+		c := newClient(t, unix.F_SEAL_SHRINK)
+		c.tree.isPolling.Store(true)
+		require.True(t, c.tryAttach())
+		c.writeStat(start{inode: c.root.inode + inodeOffset, mountID: c.root.mountID}, c.memory.arguments.rootDescriptor, "name")
 		sequence := c.memory.callSequence.Add(1)
 		for c.memory.state.Load() == statePolling {
 			runtime.Gosched()
 		}
 		return c.memory.replySequence.Load() == sequence
 	}
-	require.Eventually(t, func() bool { return runPolledCall(c.root) }, time.Minute, time.Millisecond)
+	for attemptCount := 0; !runPolledCall(0); attemptCount++ { // Polling can end before the call.
+		require.Less(t, attemptCount, 200)
+	}
 	for range 10 {
-		require.False(t, runPolledCall(start{inode: c.root.inode + 1, mountID: c.root.mountID}))
+		require.False(t, runPolledCall(1))
 	}
 }
 

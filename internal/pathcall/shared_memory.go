@@ -47,16 +47,28 @@ func mapSharedMemory(c *caller, descriptor int32) (*sharedMemory, error) {
 	} else if file, err = statWithoutRequest(opened, ""); err != nil || file.Size != channelBytes {
 		return nil, fmt.Errorf("descriptor %d has %d bytes, expected %d", descriptor, file.Size, channelBytes)
 	}
-	address, err := unix.MmapPtr(opened, 0, nil, channelBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	address, err := unix.MmapPtr(opened, 0, nil, channelBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	memory := (*sharedMemory)(address)
-	if version := memory.version; version != protocolVersion {
+	if err := memory.prepare(opened); err != nil {
 		memory.unmap()
-		return nil, fmt.Errorf("the library has protocol version %#x, expected %#x", version, protocolVersion)
+		return nil, err
 	}
 	return memory, nil
+}
+
+// prepare keeps the caller from punching a hole. A page fault waits for that, and would hold the node's only processor.
+func (m *sharedMemory) prepare(descriptor int) error {
+	if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE); err != nil {
+		return os.NewSyscallError("fcntl(F_ADD_SEALS)", err)
+	} else if err := unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(m)), channelBytes), unix.MADV_POPULATE_WRITE); err != nil {
+		return os.NewSyscallError("madvise(MADV_POPULATE_WRITE)", err)
+	} else if version := m.version; version != protocolVersion {
+		return fmt.Errorf("the library has protocol version %#x, expected %#x", version, protocolVersion)
+	}
+	return nil
 }
 
 func (m *sharedMemory) unmap() { _ = unix.MunmapPtr(unsafe.Pointer(m), channelBytes) } // It fails only for an unaligned address.

@@ -76,8 +76,10 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 		return
 	}
 	for index, s := range b.submissions {
+		var queueTime time.Duration
 		if s.waiter != nil {
-			metrics.StoreCommitWait.Observe((start - s.waiter.enqueuedAt).Seconds())
+			queueTime = start - s.waiter.enqueuedAt
+			metrics.StoreCommitWait.Observe(queueTime.Seconds())
 		}
 		switch {
 		case err != nil:
@@ -87,7 +89,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 			s.complete(0, ErrConflict)
 		default:
 			s.operation.formerHolders = l.formerHolders
-			s.operation.setLeases(l.leaseDuration, holder)
+			s.operation.setLeases(l.leaseDuration, queueTime, holder)
 			s.complete(l.sequenceRevision, nil)
 		}
 	}

@@ -183,6 +183,9 @@ func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
 	for _, read := range batch {
 		if read.snapshot, read.err = snapshot, err; err == nil {
 			read.snapshot.Results, snapshot.Results = slices.Clip(snapshot.Results[:len(read.queries)]), snapshot.Results[len(read.queries):]
+			for index := range read.snapshot.Results {
+				read.snapshot.Results[index].Lease.addQueueTime(start - read.enqueuedAt)
+			}
 		}
 		close(read.done)
 	}

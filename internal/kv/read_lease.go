@@ -36,6 +36,13 @@ type ReadLease struct {
 	IsRecorded bool
 }
 
+// addQueueTime takes a time that has passed between the call and the start of its request, from which the store's promise counts.
+func (l *ReadLease) addQueueTime(duration time.Duration) {
+	if l.Duration > 0 {
+		l.Duration += duration
+	}
+}
+
 // latencyAverage is a moving average that may lose concurrent samples.
 type latencyAverage struct{ nanoseconds atomic.Int64 }
 
@@ -104,10 +111,10 @@ func (o *Operation) AskForLease(key string, result *ReadLease) {
 }
 
 // setLeases follows the end of the operation's commit in the holder's writes.
-func (o *Operation) setLeases(duration time.Duration, holder *leaseHolder) {
+func (o *Operation) setLeases(duration, queueTime time.Duration, holder *leaseHolder) {
 	for index := 0; duration > 0 && index < len(o.writes); index++ {
 		if result := o.writes[index].readLease; result != nil {
-			*result = ReadLease{duration, holder.writes.GetMark(), false}
+			*result = ReadLease{duration + queueTime, holder.writes.GetMark(), false}
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -128,15 +129,23 @@ func (b *grpcBackend) GrantLease(ctx context.Context, ttl time.Duration) (int64,
 }
 
 func (b *grpcBackend) RenewLease(ctx context.Context, lease int64) error {
-	stream, err := pb.NewLeaseClient(b.route.Load().connection).LeaseKeepAlive(ctx)
+	connection, response := b.route.Load().connection, &pb.LeaseKeepAliveResponse{}
+	isSent, err := b.transports[connection].tryCallLease(ctx, frame.KindLeaseRenewal, lease, response)
+	if !isSent {
+		response, err = renewWithGRPC(ctx, connection, lease)
+	}
+	return b.checkResponse(response.GetHeader().GetClusterId(), err)
+}
+
+func renewWithGRPC(ctx context.Context, connection *grpc.ClientConn, lease int64) (*pb.LeaseKeepAliveResponse, error) {
+	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
 	if err == nil {
 		err = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease})
 	}
-	var response *pb.LeaseKeepAliveResponse
-	if err == nil {
-		response, err = stream.Recv()
+	if err != nil {
+		return nil, err
 	}
-	return b.checkResponse(response.GetHeader().GetClusterId(), err)
+	return stream.Recv()
 }
 
 func (b *grpcBackend) RevokeLease(ctx context.Context, lease int64) error {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 )
 
 // MissingLeaseAge is the age of a lease that does not exist.
@@ -31,7 +33,11 @@ func (c *Client) ReadLeaseAge(ctx context.Context, lease int64) (age time.Durati
 }
 
 func (b *grpcBackend) ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error) {
-	response, err := pb.NewLeaseClient(b.route.Load().connection).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: lease})
+	connection, response := b.route.Load().connection, &pb.LeaseTimeToLiveResponse{}
+	isSent, err := b.transports[connection].tryCallLease(ctx, frame.KindLeaseAge, lease, response)
+	if !isSent {
+		response, err = pb.NewLeaseClient(connection).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: lease})
+	}
 	if err := b.checkResponse(response.GetHeader().GetClusterId(), err); err != nil {
 		return 0, err
 	} else if response.GetGrantedTTL() == 0 {

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/kv/unary"
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
@@ -25,6 +28,8 @@ type transport struct {
 	grpc   *unary.Client
 	// framesFrom is the monotonic time from which frames are used.
 	framesFrom atomic.Int64
+	// lacksLeaseFrames means that the endpoint has refused a frame about a lease.
+	lacksLeaseFrames atomic.Bool
 	// sendInterval is that of the latest response.
 	sendInterval atomic.Int64
 }
@@ -37,7 +42,7 @@ func newTransport(address string, tlsConfig *tls.Config) *transport {
 
 // chooseProtocol takes the version that the endpoint reports.
 func (t *transport) chooseProtocol(version string) {
-	if frame.IsAnnounced(version) {
+	if t.lacksLeaseFrames.Store(false); frame.IsAnnounced(version) {
 		t.framesFrom.Store(0)
 	} else {
 		t.framesFrom.Store(math.MaxInt64)
@@ -60,6 +65,21 @@ func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Du
 	}
 	response, err := t.grpc.Call(ctx, request, timeout)
 	return response, 0, err
+}
+
+// tryCallLease reports false if the call needs gRPC, in which it takes several packets of its own.
+func (t *transport) tryCallLease(ctx context.Context, kind frame.Kind, lease int64, response proto.Message) (isSent bool, _ error) {
+	if !t.usesFrames() || t.lacksLeaseFrames.Load() {
+		return false, nil
+	}
+	answer, err := t.frames.Call(ctx, frame.Message{Kind: kind, Argument: uint64(lease)}, maxAttemptTimeout)
+	if errors.Is(err, frame.ErrUnsupported) || status.Code(err) == codes.Unimplemented {
+		t.lacksLeaseFrames.Store(true)
+		return false, nil
+	} else if err != nil {
+		return true, err
+	}
+	return true, proto.Unmarshal(answer.Payload, response)
 }
 
 func (t *transport) close() {

@@ -177,15 +177,16 @@ func (w *silenceWatcher) areNearestFresh(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	pairs, silences := slices.Concat(snapshot.Results[0].Pairs, snapshot.Results[1].Pairs), *w.silences.Load()
+	var nearest []Member
 	for _, pair := range pairs[:min(len(pairs), watchedPeerCount)] {
 		peer, err := meta.DecodeMember(pair)
 		if err != nil || !peer.HasLongLease || hasSilence(silences, peer.Incarnation) {
 			return false, err
-		} else if age, err := w.Client.ReadLeaseAge(ctx, peer.Lease); err != nil || age > maxFreshAge {
-			return false, err
 		}
+		nearest = append(nearest, Member{Member: peer})
 	}
-	return true, nil
+	ages, err := readLeaseAges(ctx, w.Client, nearest)
+	return err == nil && !slices.ContainsFunc(ages, func(age time.Duration) bool { return age > maxFreshAge }), err
 }
 
 func hasSilence(silences []kv.Pair, id uint64) bool {

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
@@ -22,7 +23,15 @@ func (current *server) tryServeFrame(call *frame.Call) bool {
 }
 
 func (current *server) serveFrame(ctx context.Context, request frame.Message) frame.Message {
-	if request.Kind != frame.KindTxn {
+	switch lease := int64(request.Argument); request.Kind {
+	case frame.KindTxn:
+	case frame.KindLeaseRenewal:
+		response, err := current.renewLease(ctx, &pb.LeaseKeepAliveRequest{ID: lease})
+		return buildLeaseResponse(request.Kind, response, err)
+	case frame.KindLeaseAge:
+		response, err := current.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: lease})
+		return buildLeaseResponse(request.Kind, response, err)
+	default:
 		return frame.NewErrorMessage(status.Errorf(codes.Unimplemented, "leasefs store: message kind %d is not supported", request.Kind))
 	}
 	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: request.Payload})
@@ -30,6 +39,17 @@ func (current *server) serveFrame(ctx context.Context, request frame.Message) fr
 		response = &rawMessage{}
 	}
 	return buildFrameResponse(response.data, current.replica.GetStatus(), err)
+}
+
+func buildLeaseResponse(kind frame.Kind, response proto.Message, err error) frame.Message {
+	var payload []byte
+	if err == nil {
+		payload, err = proto.Marshal(response)
+	}
+	if err != nil {
+		return frame.NewErrorMessage(err)
+	}
+	return frame.Message{Kind: kind, Payload: payload}
 }
 
 func buildFrameResponse(response []byte, replicaStatus *replica.Status, err error) (message frame.Message) {

@@ -44,6 +44,10 @@ const (
 	KindError Kind = iota
 	// KindTxn has etcd's TxnRequest or TxnResponse.
 	KindTxn
+	// KindLeaseRenewal and KindLeaseAge have the lease in the Argument of the request. The response has etcd's
+	// LeaseKeepAliveResponse or LeaseTimeToLiveResponse. A replica of 0.5 answers them with codes.Unimplemented.
+	KindLeaseRenewal
+	KindLeaseAge
 )
 
 // Message is a request or a response.

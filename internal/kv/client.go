@@ -204,6 +204,8 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, ti
 func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
 	if err := errors.Join(ctx.Err(), c.lifetime.Err()); err != nil {
 		return err
+	} else if err := c.pacer.waitForTurn(ctx); err != nil {
+		return err
 	}
 	start := wait.GetMonotonicTime()
 	timeout := c.firstTimeout.get(start)
@@ -224,6 +226,7 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 		}
 		metrics.StoreRetries.Inc()
 		c.backend.Reroute(ctx)
+		_ = c.pacer.waitForTurn(ctx) // After an error, so does the attempt.
 		start = wait.GetMonotonicTime()
 	}
 	c.firstTimeout.noteAnswer(start, wait.GetMonotonicTime())

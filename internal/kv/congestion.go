@@ -9,8 +9,8 @@ const ordinaryLaneCount, multiplexedOrdinaryLaneCount = 2, 4
 // multiplexer is a Backend that may send concurrent requests on one connection.
 type multiplexer interface {
 	isMultiplexed() bool
-	// getSendInterval returns the latest frame.Message.SendInterval.
-	getSendInterval() time.Duration
+	// getSendInterval returns the latest frame.Message.SendInterval; see frame.MaxLooseInterval.
+	getSendInterval() (interval time.Duration, isStrict bool)
 }
 
 func (c *Client) isMultiplexed() bool {
@@ -19,7 +19,10 @@ func (c *Client) isMultiplexed() bool {
 }
 
 // IsCongested reports whether the leader asks for an interval between packets, so that a request should wait to share another.
-func (c *Client) IsCongested() bool { return c.pacer.getInterval() > 0 }
+func (c *Client) IsCongested() bool {
+	interval, _ := c.pacer.getInterval()
+	return interval > 0
+}
 
 func (c *Client) getReadConcurrency() int {
 	if c.isMultiplexed() {

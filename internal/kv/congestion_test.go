@@ -10,14 +10,22 @@ import (
 type multiplexedBackend struct {
 	Backend
 	sendInterval time.Duration
+	isStrict     bool
 }
 
 // NewPacedBackend returns backend with a leader that asks for sendInterval.
 func NewPacedBackend(backend Backend, sendInterval time.Duration) Backend {
-	return multiplexedBackend{backend, sendInterval}
+	return multiplexedBackend{backend, sendInterval, false}
 }
 
-func (b multiplexedBackend) getSendInterval() time.Duration { return b.sendInterval }
+// NewStrictlyPacedBackend is NewPacedBackend for a strict interval.
+func NewStrictlyPacedBackend(backend Backend, sendInterval time.Duration) Backend {
+	return multiplexedBackend{backend, sendInterval, true}
+}
+
+func (b multiplexedBackend) getSendInterval() (time.Duration, bool) {
+	return b.sendInterval, b.isStrict
+}
 
 func (multiplexedBackend) isMultiplexed() bool { return true }
 

@@ -39,10 +39,12 @@ const (
 type grpcBackend struct {
 	connections []*grpc.ClientConn
 	// transports has the transport to the endpoint of each connection.
-	transports map[*grpc.ClientConn]*transport
-	route      atomic.Pointer[route]
-	lifetime   context.Context
-	stop       context.CancelFunc
+	transports   map[*grpc.ClientConn]*transport
+	sendInterval sendInterval
+	memberCount  atomic.Int64
+	route        atomic.Pointer[route]
+	lifetime     context.Context
+	stop         context.CancelFunc
 	// clusterID is set with the first route. isReplaced means that another cluster has taken its endpoints.
 	clusterID  uint64
 	isReplaced atomic.Bool
@@ -93,7 +95,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 			return nil, err
 		}
 		backend.connections = append(backend.connections, connection)
-		backend.transports[connection] = newTransport(getTargetAddress(connection), config.TLS)
+		backend.transports[connection] = newTransport(getTargetAddress(connection), config.TLS, &backend.sendInterval)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

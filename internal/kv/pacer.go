@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ type pacedQueue interface{ sendPaced() }
 // A request waits before it is built, so the wait affects no lease and no outcome.
 //
 // A queue calls maySend under its own mutex, which its sendPaced takes too, so no request misses the timer.
+//
+// Under a strict interval every attempt of every request also passes waitForTurn, and leaves only when the timer fires. So a
+// node sends one packet in an interval, however many calls, polls and retries it has.
 type pacer struct {
 	// backend may be nil.
 	backend multiplexer
@@ -32,23 +36,27 @@ type pacer struct {
 	// mutex follows those of the queues.
 	mutex    sync.Mutex
 	openedAt time.Duration
-	// timer is armed while waiting is not empty. delayCount counts the refusals in that time.
+	// nextTurn, unless it is nil, is closed by the timer. passCount is the number of requests that the
+	// queues have started in the last release, and that have yet to reach waitForTurn.
+	nextTurn  chan struct{}
+	passCount int
+	// timer is armed while waiting is not empty, or nextTurn is set. delayCount counts the refusals in that time.
 	timer                                *eventloop.Timer
 	waiting                              []pacedQueue
 	delayCount, singleCount, exemptCount int
 	isReleasing, isClosed                bool
 }
 
-func (p *pacer) getInterval() time.Duration {
+func (p *pacer) getInterval() (interval time.Duration, isStrict bool) {
 	if p.backend == nil {
-		return 0
+		return 0, false
 	}
 	return p.backend.getSendInterval()
 }
 
 // maySend reports whether queue may send a request now. Otherwise its sendPaced will be called.
 func (p *pacer) maySend(queue pacedQueue) bool {
-	interval := p.getInterval()
+	interval, isStrict := p.getInterval()
 	if interval == 0 {
 		return true
 	}
@@ -56,9 +64,14 @@ func (p *pacer) maySend(queue pacedQueue) bool {
 	defer p.mutex.Unlock()
 	now := wait.GetMonotonicTime()
 	elapsed := now - p.openedAt
-	if p.isReleasing || p.isClosed || elapsed < sendWindow {
+	if isStrict {
+		if p.isReleasing || !p.tryScheduleTurn(interval) {
+			p.passCount++
+			return true
+		}
+	} else if p.isReleasing || p.isClosed || elapsed < sendWindow {
 		return true
-	} else if len(p.waiting) == 0 && (elapsed >= interval || p.exemptCount > 0 || !p.tryArmTimer(interval-elapsed)) {
+	} else if len(p.waiting) == 0 && p.nextTurn == nil && (elapsed >= interval || p.exemptCount > 0 || !p.tryArmTimer(interval-elapsed)) {
 		p.openedAt, p.exemptCount = now, max(p.exemptCount-1, 0)
 		return true
 	}
@@ -66,6 +79,36 @@ func (p *pacer) maySend(queue pacedQueue) bool {
 		p.waiting = append(p.waiting, queue)
 	}
 	return false
+}
+
+// tryScheduleTurn requires mutex. Even an overdue turn waits for the timer, so that simultaneous requests share its flush.
+func (p *pacer) tryScheduleTurn(interval time.Duration) bool {
+	isArmed := len(p.waiting) > 0 || p.nextTurn != nil
+	return !p.isClosed && (isArmed || p.tryArmTimer(max(p.openedAt+interval-wait.GetMonotonicTime(), sendWindow)))
+}
+
+// waitForTurn precedes each attempt of a request.
+func (p *pacer) waitForTurn(ctx context.Context) error {
+	interval, isStrict := p.getInterval()
+	if !isStrict {
+		return nil
+	}
+	p.mutex.Lock()
+	if p.passCount > 0 || !p.tryScheduleTurn(interval) {
+		p.passCount = max(p.passCount-1, 0)
+		p.mutex.Unlock()
+		return nil
+	} else if p.nextTurn == nil {
+		p.nextTurn = make(chan struct{})
+	}
+	turn := p.nextTurn
+	p.mutex.Unlock()
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // tryArmTimer requires mutex. It fails if the process has no free descriptor.
@@ -79,9 +122,9 @@ func (p *pacer) tryArmTimer(delay time.Duration) bool {
 	return true
 }
 
-// noteUnpacedSend precedes a request that does not wait. The queues share its packet.
+// noteUnpacedSend precedes a request that waits only for a strict interval. The queues share its packet.
 func (p *pacer) noteUnpacedSend() {
-	if p.getInterval() == 0 {
+	if interval, isStrict := p.getInterval(); interval == 0 || isStrict {
 		return
 	}
 	p.mutex.Lock()
@@ -101,6 +144,10 @@ func (p *pacer) releaseQueues() {
 	}
 	released := append(make([]pacedQueue, 0, 2), p.waiting...)
 	p.openedAt, p.waiting, p.delayCount, p.isReleasing = wait.GetMonotonicTime(), p.waiting[:0], 0, true
+	if p.passCount = 0; p.nextTurn != nil {
+		close(p.nextTurn)
+		p.nextTurn = nil
+	}
 	p.mutex.Unlock()
 	for _, queue := range released {
 		queue.sendPaced()

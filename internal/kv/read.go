@@ -215,7 +215,7 @@ func (q *readQueue) addSender() (buffer []byte) {
 func (q *readQueue) sendPaced() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.pending) > 0 && q.senderCount < q.client.getReadConcurrency() {
+	for len(q.pending) > 0 && q.senderCount < q.client.getReadConcurrency() && q.client.pacer.maySend(q) {
 		q.client.startReads(q.cutBatch(), q.addSender())
 	}
 }

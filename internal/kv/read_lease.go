@@ -83,7 +83,8 @@ type Timing struct{ ReadLatency, CommitLatency, LeaseDuration time.Duration }
 
 // GetTiming returns estimates, on which no answer may depend.
 func (c *Client) GetTiming() Timing {
-	pacingDelay := c.pacer.getInterval() / 2
+	interval, _ := c.pacer.getInterval()
+	pacingDelay := interval / 2
 	readLatency, commitLatency := pacingDelay+time.Duration(c.holder.readLatency.nanoseconds.Load()), time.Duration(c.holder.commitLatency.nanoseconds.Load())
 	return Timing{readLatency, commitLatency, min(readlease.MinDuration+leasedRoundTrips*readLatency, readlease.MaxDuration)}
 }

@@ -17,6 +17,8 @@ const (
 	statusTimeout = 300 * time.Millisecond
 	// During an election, the interval between two probes of an endpoint doubles from retryDelay to electionPoll.
 	electionPoll = 50 * time.Millisecond
+	// The probes of many members would delay the election itself. So the interval is at least probeDelayPerMember for each, up to maxProbeDelay.
+	probeDelayPerMember, maxProbeDelay = 300 * time.Microsecond, 140 * time.Millisecond
 	// drainTimeout is how long calls on a replaced route may still get their responses.
 	drainTimeout = 30 * time.Millisecond
 	// hintSearchInterval limits the searches of a client that reaches the leader only through a follower.
@@ -66,15 +68,26 @@ func probeEndpoint(ctx context.Context, connection *grpc.ClientConn) probe {
 }
 
 // pollEndpoint sends probes of connection for statusTimeout, at least one, and then the zero probe.
-func pollEndpoint(ctx context.Context, connection *grpc.ClientConn, send func(probe)) {
+func pollEndpoint(ctx context.Context, connection *grpc.ClientConn, minDelay time.Duration, send func(probe)) {
 	deadline := wait.GetMonotonicTime() + statusTimeout
 	send(probeEndpoint(ctx, connection))
-	for delay := retryDelay; wait.GetMonotonicTime()+delay < deadline && wait.Sleep(ctx, delay) == nil; delay = min(2*delay, electionPoll) {
+	for delay := max(retryDelay, minDelay); wait.GetMonotonicTime()+delay < deadline && wait.Sleep(ctx, delay) == nil; delay = max(min(2*delay, electionPoll), minDelay) {
 		if answer := probeEndpoint(ctx, connection); answer.status != nil || wait.GetMonotonicTime() < deadline {
 			send(answer)
 		}
 	}
 	send(probe{})
+}
+
+// NoteMemberCount tells the client about how many others search for a new leader when it does.
+func (c *Client) NoteMemberCount(memberCount int64) {
+	if backend, hasRoutes := c.backend.(*grpcBackend); hasRoutes {
+		backend.memberCount.Store(memberCount)
+	}
+}
+
+func (b *grpcBackend) getMinProbeDelay() time.Duration {
+	return min(time.Duration(b.memberCount.Load())*probeDelayPerMember, maxProbeDelay)
 }
 
 func isLeader(status *pb.StatusResponse) bool {
@@ -111,7 +124,7 @@ func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) (e
 	answers, done := make(chan probe), make(chan struct{})
 	defer close(done)
 	for _, connection := range b.connections {
-		go pollEndpoint(ctx, connection, func(answer probe) {
+		go pollEndpoint(ctx, connection, b.getMinProbeDelay(), func(answer probe) {
 			select {
 			case answers <- answer:
 			case <-done:
@@ -169,7 +182,7 @@ func (b *grpcBackend) startSearch(minInterval time.Duration) leaderSearch {
 	b.search, b.isSearching = leaderSearch{now, make(chan struct{})}, true
 	go func() {
 		for b.chooseRoute(b.lifetime, statusTimeout) != nil && !b.isReplaced.Load() {
-			if wait.Sleep(b.lifetime, electionPoll) != nil {
+			if wait.Sleep(b.lifetime, max(electionPoll, b.getMinProbeDelay())) != nil {
 				break
 			}
 		}

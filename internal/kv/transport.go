@@ -30,12 +30,12 @@ type transport struct {
 	framesFrom atomic.Int64
 	// lacksLeaseFrames means that the endpoint has refused a frame about a lease.
 	lacksLeaseFrames atomic.Bool
-	// sendInterval is that of the latest response.
-	sendInterval atomic.Int64
+	// sendInterval is shared by the transports of a backend.
+	sendInterval *sendInterval
 }
 
-func newTransport(address string, tlsConfig *tls.Config) *transport {
-	t := &transport{frames: frame.NewClient(address, tlsConfig), grpc: unary.NewClient(address, pb.KV_Txn_FullMethodName, tlsConfig)}
+func newTransport(address string, tlsConfig *tls.Config, interval *sendInterval) *transport {
+	t := &transport{sendInterval: interval, frames: frame.NewClient(address, tlsConfig), grpc: unary.NewClient(address, pb.KV_Txn_FullMethodName, tlsConfig)}
 	t.framesFrom.Store(math.MaxInt64)
 	return t
 }
@@ -58,12 +58,13 @@ func (t *transport) usesFrames() bool {
 func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, uint64, error) {
 	if t.usesFrames() {
 		response, err := t.frames.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: request}, timeout)
-		if t.sendInterval.Store(int64(response.SendInterval)); !errors.Is(err, frame.ErrUnsupported) {
+		if t.sendInterval.noteResponse(response.SendInterval, err); !errors.Is(err, frame.ErrUnsupported) {
 			return response.Payload, response.Argument, err
 		}
 		t.framesFrom.Store(int64(wait.GetMonotonicTime() + frameRetryInterval))
 	}
 	response, err := t.grpc.Call(ctx, request, timeout)
+	t.sendInterval.noteResponse(0, err)
 	return response, 0, err
 }
 
@@ -91,6 +92,7 @@ func (b *grpcBackend) isMultiplexed() bool {
 	return b.transports[b.route.Load().connection].usesFrames()
 }
 
-func (b *grpcBackend) getSendInterval() time.Duration {
-	return time.Duration(b.transports[b.route.Load().connection].sendInterval.Load())
+func (b *grpcBackend) getSendInterval() (interval time.Duration, isStrict bool) {
+	interval = time.Duration(b.sendInterval.value.Load())
+	return interval, interval > frame.MaxLooseInterval
 }

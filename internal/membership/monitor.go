@@ -64,6 +64,7 @@ func (m *monitor) checkAfterHeartbeat(ctx context.Context) error {
 	}
 	aliveCount, memberCount := snapshot.Results[0].Count, snapshot.Results[1].Count
 	m.skipCount = rand.N(max(aliveCount, 1))
+	m.Client.NoteMemberCount(memberCount)
 	metrics.Members.Set(float64(memberCount))
 	metrics.DeadMembers.Set(float64(memberCount - aliveCount))
 	if memberCount > aliveCount {

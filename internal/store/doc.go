@@ -105,4 +105,7 @@
 // between packets, which leasefs_store_send_interval_seconds shows. A node collects its reads and commits meanwhile. Heartbeats,
 // commits for which other calls wait at the kernel's directory lock, and a node with a single caller do not wait. A write that
 // --max-txn-rate delays also raises the interval.
+//
+// With 128 connections or more the interval can reach 1/3 ms for each, up to 200 ms. A round trip of 40 ms then raises it from
+// 3,000 packets/s. Beyond 16 ms it applies to every request and retry, and a response waits up to 12 ms for the others of its connection.
 package store

@@ -83,7 +83,7 @@ func (m Message) getError() error {
 func (m *Message) splitFrame(callID uint8) (header [headerBytes]byte, payload []byte) {
 	length := min(len(m.Payload), MaxPayloadBytes)
 	binary.LittleEndian.PutUint16(header[:], uint16(length))
-	header[2], header[3], header[4] = callID, byte(m.Kind), byte(m.SendInterval/sendIntervalUnit)<<1
+	header[2], header[3], header[4] = callID, byte(m.Kind), encodeSendInterval(m.SendInterval)<<1
 	if payload, m.Payload = m.Payload[:length], m.Payload[length:]; len(m.Payload) > 0 {
 		header[4] |= flagHasMore
 	}
@@ -125,7 +125,7 @@ func (d *Decoder) Decode(input []byte) (consumed int, err error) {
 		} else if len(frame) < headerBytes+length {
 			break
 		}
-		message := Message{Kind(frame[3]), binary.LittleEndian.Uint64(frame[5:]), frame[headerBytes:][:length], time.Duration(frame[4]>>1) * sendIntervalUnit}
+		message := Message{Kind(frame[3]), binary.LittleEndian.Uint64(frame[5:]), frame[headerBytes:][:length], decodeSendInterval(frame[4] >> 1)}
 		if consumed += length; hasMore || d.fragmentBytes > 0 && callID == d.fragmentID {
 			err = d.addFragment(callID, message, !hasMore)
 		} else {

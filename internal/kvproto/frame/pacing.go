@@ -6,9 +6,20 @@ import (
 )
 
 const (
-	// sendIntervalUnit is the unit of Message.SendInterval in a frame, and the step by which it changes.
-	sendIntervalUnit = 250 * time.Microsecond
-	maxSendInterval  = 16 * time.Millisecond
+	// sendIntervalUnit is the unit of Message.SendInterval in a frame up to MaxLooseInterval, and strictIntervalUnit that beyond.
+	sendIntervalUnit, strictIntervalUnit = 250 * time.Microsecond, 3 * time.Millisecond
+	// MaxLooseInterval is the longest interval from which urgent requests are exempt. A longer one is strict: it applies to
+	// every request, and the responses of a connection share a packet too.
+	MaxLooseInterval = 16 * time.Millisecond
+	// maxSendInterval lets a node renew its lease within a second, and its validity without a lapse.
+	maxSendInterval = 200 * time.Millisecond
+	// The interval is at most the one at which all connections together send minPacketRate packets a second, or else MaxLooseInterval.
+	minPacketRate = 3000
+	// With minCrowdedCount connections, a mean round trip of overloadRoundTrip is a queue, whatever the minimum. A leader
+	// that is elected during an overload never sees a short one.
+	minCrowdedCount, overloadRoundTrip = 128, 40 * time.Millisecond
+	// The interval rises by at least 1/riseStepCount of its limit, and falls by at least 1/fallStepCount of itself.
+	riseStepCount, fallStepCount = 64, 128
 	// The interval moves toward delayGain times the queueing delay beyond ignoredDelay, but not above roundTripGain times
 	// the round trip beyond shortRoundTrip, so that the jitter of a fast network causes no wait.
 	delayGain, ignoredDelay       = 24, 250 * time.Microsecond
@@ -26,11 +37,22 @@ const (
 //
 // Calls of NoteRoundTrip and Reset must not overlap.
 type Pacing struct {
-	packetCount, interval atomic.Int64
-	hasThrottledWrite     atomic.Bool
+	packetCount, connectionCount, interval atomic.Int64
+	hasThrottledWrite                      atomic.Bool
 
 	sampledAt                          time.Duration
 	averageRoundTrip, minimumRoundTrip time.Duration
+	// overloadAverage clips its samples at a fixed value, and averageRoundTrip at one above the minimum.
+	overloadAverage time.Duration
+}
+
+func encodeSendInterval(interval time.Duration) byte {
+	return byte(min(interval, MaxLooseInterval)/sendIntervalUnit + max(interval-MaxLooseInterval, 0)/strictIntervalUnit)
+}
+
+func decodeSendInterval(code byte) time.Duration {
+	looseCode := min(code, byte(MaxLooseInterval/sendIntervalUnit))
+	return time.Duration(looseCode)*sendIntervalUnit + time.Duration(code-looseCode)*strictIntervalUnit
 }
 
 // GetInterval returns 0 while clients may send at once.
@@ -42,20 +64,27 @@ func (p *Pacing) NoteThrottledWrite() { p.hasThrottledWrite.Store(true) }
 // NoteRoundTrip takes the time in which a quorum has answered a heartbeat, at the boot time now.
 func (p *Pacing) NoteRoundTrip(roundTrip, now time.Duration) {
 	if p.sampledAt == 0 {
-		p.averageRoundTrip, p.minimumRoundTrip = roundTrip, roundTrip
+		p.averageRoundTrip, p.minimumRoundTrip, p.overloadAverage = roundTrip, roundTrip, 0
 	}
-	p.averageRoundTrip += (min(roundTrip, p.minimumRoundTrip+maxSendInterval) - p.averageRoundTrip) / averageSmoothing
-	isBusy := float64(p.packetCount.Swap(0)) > minPacedRate*(now-p.sampledAt).Seconds()
+	p.averageRoundTrip += (min(roundTrip, p.minimumRoundTrip+MaxLooseInterval) - p.averageRoundTrip) / averageSmoothing
+	p.overloadAverage += (min(roundTrip, 2*overloadRoundTrip) - p.overloadAverage) / averageSmoothing
+	connectionCount, packetCount, seconds := p.connectionCount.Load(), float64(p.packetCount.Swap(0)), (now - p.sampledAt).Seconds()
+	isOverloaded := connectionCount >= minCrowdedCount && p.overloadAverage > overloadRoundTrip && packetCount > minPacketRate*seconds
+	isBusy := isOverloaded || packetCount > minPacedRate*seconds
 	if p.sampledAt = now; !isBusy { // The path itself may have become longer.
 		p.minimumRoundTrip += (p.averageRoundTrip - p.minimumRoundTrip) / minimumSmoothing
 	}
 	p.minimumRoundTrip = min(p.minimumRoundTrip, roundTrip)
 	target := min(delayGain*(p.averageRoundTrip-p.minimumRoundTrip-ignoredDelay), roundTripGain*(p.averageRoundTrip-shortRoundTrip))
-	interval := p.GetInterval() - sendIntervalUnit
-	if p.hasThrottledWrite.Swap(false) || (isBusy && p.GetInterval() < target) {
-		interval = p.GetInterval() + sendIntervalUnit
+	previous, limit := p.GetInterval(), MaxLooseInterval
+	if connectionCount >= minCrowdedCount {
+		limit = min(time.Duration(connectionCount)*time.Second/minPacketRate, maxSendInterval)
 	}
-	p.interval.Store(int64(min(max(interval, 0), maxSendInterval)))
+	interval := previous - max(sendIntervalUnit, previous/fallStepCount)
+	if p.hasThrottledWrite.Swap(false) || isOverloaded || (isBusy && previous < target) {
+		interval = previous + max(sendIntervalUnit, limit/riseStepCount)
+	}
+	p.interval.Store(int64(min(max(interval, 0), limit)))
 }
 
 // Reset ends pacing when the replica stops leading.

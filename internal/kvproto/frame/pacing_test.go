@@ -1,9 +1,11 @@
 package frame
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -18,7 +20,7 @@ func TestPacingFollowsTheQueueingDelayOfABusyLeader(t *testing.T) {
 	}{
 		{"long path without a queue", 50_000, 5 * time.Millisecond, 0},
 		{"queue", 50_000, 5500 * time.Microsecond, 6 * time.Millisecond},
-		{"long queue", 50_000, time.Second, maxSendInterval},
+		{"long queue", 50_000, time.Second, MaxLooseInterval},
 		{"longer path at a low rate", 5_000, 9 * time.Millisecond, 0},
 		{"that path at a high rate", 50_000, 9 * time.Millisecond, 0},
 		{"LAN", 50_000, 200 * time.Microsecond, 0},
@@ -46,12 +48,43 @@ func TestPacingLastsWhileWritesAreThrottled(t *testing.T) {
 
 func TestResponsesCarryTheSendInterval(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, server *testServer, client *Client) {
-		server.pacing.interval.Store(int64(maxSendInterval))
-		for _, length := range []int{1, 2 * MaxPayloadBytes} {
-			response, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoInline, Payload: make([]byte, length)}, testTimeout)
-			require.NoError(t, err)
-			require.Len(t, response.Payload, length)
-			require.Equal(t, maxSendInterval, response.SendInterval)
+		for _, interval := range []time.Duration{sendIntervalUnit, MaxLooseInterval, MaxLooseInterval + 61*strictIntervalUnit} {
+			server.pacing.interval.Store(int64(interval))
+			for _, length := range []int{1, 2 * MaxPayloadBytes} {
+				response, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoInline, Payload: make([]byte, length)}, testTimeout)
+				require.NoError(t, err)
+				require.Len(t, response.Payload, length)
+				require.Equal(t, interval, response.SendInterval)
+			}
 		}
 	})
+}
+
+// The network forwards capacity packets a second from one queue. Each client wants to send 100, and learns the interval a round trip late.
+func TestPacingEmptiesTheQueueOfManyClients(t *testing.T) {
+	const clientCount, step, baseRoundTrip, maxQueueDelay = 500, 20 * time.Millisecond, 2 * time.Millisecond, 400 * time.Millisecond
+	for _, capacity := range []float64{4000, 9000, 20_000} {
+		for _, queueDelay := range []time.Duration{0, maxQueueDelay} {
+			var pacing Pacing
+			pacing.connectionCount.Store(clientCount)
+			var intervals, lateDelays []time.Duration
+			var lateRate float64
+			for now := step; now <= 30*time.Second; now += step {
+				intervals = append(intervals, pacing.GetInterval())
+				rate := clientCount / max(intervals[max(len(intervals)-2-int(queueDelay/step), 0)], 10*time.Millisecond).Seconds()
+				forwardedRate := min(rate+capacity*queueDelay.Seconds()/step.Seconds(), capacity)
+				queueDelay = min(max(queueDelay+time.Duration((rate/capacity-1)*float64(step)), 0), maxQueueDelay)
+				pacing.packetCount.Add(int64(forwardedRate * step.Seconds()))
+				if pacing.NoteRoundTrip(baseRoundTrip+queueDelay, now); now > 10*time.Second {
+					lateDelays, lateRate = append(lateDelays, queueDelay), lateRate+forwardedRate
+				}
+			}
+			slices.Sort(lateDelays)
+			median, meanRate := lateDelays[len(lateDelays)/2], lateRate/float64(len(lateDelays))
+			t.Logf("capacity %.0f: %.0f packets/s; queue: median %v, longest %v", capacity, meanRate, median, slices.Max(lateDelays))
+			assert.Less(t, median, 2*overloadRoundTrip)
+			assert.Less(t, slices.Max(lateDelays), maxQueueDelay/2)
+			assert.Greater(t, meanRate, capacity*2/3)
+		}
+	}
 }

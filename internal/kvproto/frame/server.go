@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,8 @@ const (
 	maxWaitingResponseBytes = 64 << 20
 	// maxRetainedBytes is the largest request buffer that an idle call id keeps.
 	maxRetainedBytes = MaxPayloadBytes
+	// maxResponseHold is how long a response waits for the others of its connection under a strict interval. It uses up read leases.
+	maxResponseHold = 12 * time.Millisecond
 )
 
 var errResponsesWaiting = status.Errorf(codes.Unavailable,
@@ -61,6 +64,9 @@ type serverConnection struct {
 	isLoopback bool
 
 	activeRequestBytes, waitingResponseBytes atomic.Int64
+	// unansweredCount is the number of active calls. isHolding means that a timer will flush the stream.
+	unansweredCount atomic.Int32
+	isHolding       atomic.Bool
 
 	// receiveMutex guards decoder and calls. It precedes handlerMutex.
 	receiveMutex sync.Mutex
@@ -89,6 +95,10 @@ func (server *Server) ServeConnection(ctx context.Context, socket net.Conn, loop
 	for id := range c.calls {
 		c.calls[id].connection, c.calls[id].id = c, uint8(id)
 	}
+	if !c.isLoopback {
+		server.Pacing.connectionCount.Add(1)
+		defer server.Pacing.connectionCount.Add(-1)
+	}
 	stream.Start(loop, c)
 	<-c.ctx.Done()
 	stream.Close(c.ctx.Err())
@@ -110,8 +120,20 @@ func (c *serverConnection) Receive(input []byte) (int, error) {
 	if !c.isLoopback {
 		c.server.Pacing.packetCount.Add(1)
 	}
-	defer c.stream.Flush()
+	defer c.flushResponses()
 	return c.decoder.Decode(input)
+}
+
+// flushResponses lets the responses to the requests of one strict interval share a packet.
+func (c *serverConnection) flushResponses() {
+	if c.server.Pacing.GetInterval() <= MaxLooseInterval || c.unansweredCount.Load() == 0 {
+		c.stream.Flush()
+	} else if !c.isHolding.Swap(true) {
+		time.AfterFunc(maxResponseHold, func() {
+			c.isHolding.Store(false)
+			c.stream.Flush()
+		})
+	}
 }
 
 // HandleClose implements rawio.Receiver.
@@ -122,6 +144,7 @@ func (c *serverConnection) startCall(callID uint8, request Message) error {
 	if call.isActive.Swap(true) {
 		return fmt.Errorf("call id %d is still in use", callID)
 	}
+	c.unansweredCount.Add(1)
 	err := request.getError()
 	if length := len(request.Payload); length <= MaxPayloadBytes {
 		request.Payload = append(call.Request.Payload[:0], request.Payload...)
@@ -156,6 +179,7 @@ func (call *Call) release() {
 	if cap(call.Request.Payload) > maxRetainedBytes {
 		call.Request.Payload = nil
 	}
+	call.connection.unansweredCount.Add(-1)
 	call.isActive.Store(false)
 }
 
@@ -193,7 +217,7 @@ func (call *Call) startFragments(response Message) {
 }
 
 // Flush writes the queued responses of the call's connection. It does not block, and is valid after Respond.
-func (call *Call) Flush() { call.connection.stream.Flush() }
+func (call *Call) Flush() { call.connection.flushResponses() }
 
 // GetLoop returns the event loop that runs TryServe for the call.
 func (call *Call) GetLoop() eventloop.ID { return call.connection.loop }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
@@ -87,6 +89,9 @@ func (p *StoreProxy) forwardFrames(ctx context.Context, downstream net.Conn, ups
 }
 
 func (p *StoreProxy) forwardFrameCall(ctx context.Context, message frame.Message, request *pb.TxnRequest, upstream *frame.Client) frame.Message {
+	if message.Kind != frame.KindTxn { // The node then uses gRPC for its lease, as with a replica of 0.5.
+		return frame.NewErrorMessage(status.Error(codes.Unimplemented, "the proxy forwards only transactions as frames"))
+	}
 	p.FrameCallCount.Add(1)
 	var argument atomic.Uint64 // An interceptor may send after it has returned.
 	response, err := p.runTransaction(ctx, request, func(ctx context.Context) (*pb.TxnResponse, error) {

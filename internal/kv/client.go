@@ -80,6 +80,8 @@ type Client struct {
 	pacer        pacer
 	holder       leaseHolder
 	firstTimeout firstTimeout
+	// createdAt is a monotonic time.
+	createdAt time.Duration
 }
 
 // Connect returns a client once an endpoint with a supported version answers, or fails within 10 s.
@@ -96,7 +98,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 
 // NewClient returns a client for the named volume in backend.
 func NewClient(backend Backend, volume string) *Client {
-	client := &Client{backend: backend, prefix: GetVolumePrefix(volume)}
+	client := &Client{backend: backend, prefix: GetVolumePrefix(volume), createdAt: wait.GetMonotonicTime()}
 	client.lifetime, client.stop = context.WithCancel(context.Background())
 	client.reads.idleBuffers = make([][]byte, readConcurrency)
 	client.holder.writes = readlease.NewWriteTracker(writeBucketCount)

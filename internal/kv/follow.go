@@ -9,7 +9,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Follow reports every key that exists under prefix, at least once and possibly concurrently, until
@@ -18,7 +17,7 @@ import (
 func (c *Client) Follow(ctx context.Context, prefix string, interval time.Duration, report func(Pair)) {
 	var current *watch
 	var previousRevision int64
-	wait.Repeat(ctx, interval, func() {
+	c.Repeat(ctx, interval, func() {
 		if current != nil && hook.IsSet(hook.SkipWatchResync) {
 			return
 		}

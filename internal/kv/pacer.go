@@ -89,10 +89,13 @@ func (p *pacer) tryScheduleTurn(interval time.Duration) bool {
 
 // waitForTurn precedes each attempt of a request.
 func (p *pacer) waitForTurn(ctx context.Context) error {
-	interval, isStrict := p.getInterval()
-	if !isStrict {
-		return nil
+	if interval, isStrict := p.getInterval(); isStrict {
+		return p.waitForTimer(ctx, interval)
 	}
+	return nil
+}
+
+func (p *pacer) waitForTimer(ctx context.Context, interval time.Duration) error {
 	p.mutex.Lock()
 	if p.passCount > 0 || !p.tryScheduleTurn(interval) {
 		p.passCount = max(p.passCount-1, 0)

@@ -79,7 +79,7 @@ func pollEndpoint(ctx context.Context, connection *grpc.ClientConn, minDelay tim
 	send(probe{})
 }
 
-// NoteMemberCount tells the client about how many others search for a new leader when it does.
+// NoteMemberCount tells the client about how many others poll the store, and search for a new leader when it does.
 func (c *Client) NoteMemberCount(memberCount int64) {
 	if backend, hasRoutes := c.backend.(*grpcBackend); hasRoutes {
 		backend.memberCount.Store(memberCount)

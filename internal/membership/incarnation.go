@@ -129,7 +129,7 @@ func (i *Incarnation) IsCoordinator() bool { return i.rank.Load() == 0 }
 // Close waits for it.
 func (i *Incarnation) Repeat(name string, interval time.Duration, task func(context.Context) error) {
 	i.tasks.Go(func() {
-		wait.Repeat(i.Lifetime, interval, func() {
+		i.Client.Repeat(i.Lifetime, interval, func() {
 			if err := task(i.Lifetime); err != nil && i.Lifetime.Err() == nil && !errors.Is(err, kv.ErrConflict) {
 				slog.Warn("background task failed", "task", name, "error", err)
 			}

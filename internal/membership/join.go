@@ -99,6 +99,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
+	config.Client.NoteMemberCount(int64(len(peers)))
 	// This read follows that of the peers, so if it finds an older format, all of them use it.
 	current, err := readVolume(ctx, config.Client, volume)
 	if err != nil {

@@ -61,7 +61,8 @@ func (w *silenceWatcher) checkWhenDue(ctx context.Context) error {
 	if err := wait.Sleep(ctx, w.nextCheckAt-w.Now()); err != nil {
 		return err
 	}
-	w.nextCheckAt = w.Now() + HeartbeatInterval
+	w.Client.WaitForOtherPolls(ctx, HeartbeatInterval)
+	w.nextCheckAt = w.Now() + w.Client.GetPollDelay(HeartbeatInterval)
 	members, ages, err := w.listWatchedMembers(ctx)
 	now := w.Now()
 	if err != nil || now >= w.GetValidUntil() || now < time.Duration(w.reconnectDeadline.Load()) {

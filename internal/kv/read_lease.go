@@ -14,6 +14,8 @@ const (
 	// leasedRoundTrips is how many round trips a lease covers beyond readlease.MinDuration: its own request,
 	// and a commit or a read of the disk, each after a wait for the one in flight.
 	leasedRoundTrips = 6
+	// maxLeaseQueueTime covers a send interval. Callers derive delays from a lease's duration, which an outage must not prolong.
+	maxLeaseQueueTime = 250 * time.Millisecond
 	// latencySmoothing is the inverse of a sample's weight in a latencyAverage.
 	latencySmoothing = 8
 )
@@ -39,7 +41,7 @@ type ReadLease struct {
 // addQueueTime takes a time that has passed between the call and the start of its request, from which the store's promise counts.
 func (l *ReadLease) addQueueTime(duration time.Duration) {
 	if l.Duration > 0 {
-		l.Duration += duration
+		l.Duration += min(duration, maxLeaseQueueTime)
 	}
 }
 
@@ -115,7 +117,8 @@ func (o *Operation) AskForLease(key string, result *ReadLease) {
 func (o *Operation) setLeases(duration, queueTime time.Duration, holder *leaseHolder) {
 	for index := 0; duration > 0 && index < len(o.writes); index++ {
 		if result := o.writes[index].readLease; result != nil {
-			*result = ReadLease{duration + queueTime, holder.writes.GetMark(), false}
+			*result = ReadLease{duration, holder.writes.GetMark(), false}
+			result.addQueueTime(queueTime)
 		}
 	}
 }

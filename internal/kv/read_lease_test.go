@@ -1,6 +1,7 @@
 package kv_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +57,34 @@ func TestReadLeaseDelaysOnlyOtherClientsWritesOfItsKey(t *testing.T) {
 				time.Sleep(time.Minute)
 				require.Positive(t, readWithLease(t, f.observer, "key").Duration)
 			})
+		})
+	}
+}
+
+func TestReadLeaseExcludesTheWaitInTheQueue(t *testing.T) {
+	for _, queueTime := range []time.Duration{100 * time.Millisecond, 390 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var replyDelay atomic.Int64
+			store := memstore.New()
+			writer := kv.NewClient(&memstore.Connection{Store: store}, "")
+			reader := kv.NewClient(&memstore.Connection{Store: store, PlanDelivery: func() memstore.Delivery {
+				return memstore.Delivery{ReplyDelay: time.Duration(replyDelay.Load())}
+			}}, "")
+			_, err := writer.Apply(t.Context(), newPut("key", "old"))
+			require.NoError(t, err)
+			replyDelay.Store(int64(queueTime))
+			for range 2 { // These occupy all senders.
+				go func() { _, _ = reader.ReadKey(t.Context(), "other") }()
+			}
+			synctest.Wait()
+			replyDelay.Store(0)
+			start := time.Now()
+			duration := readWithLease(t, reader, "key").Duration
+			require.Greater(t, duration, min(queueTime, 250*time.Millisecond))
+			require.LessOrEqual(t, duration, 300*time.Millisecond)
+			_, err = writer.Apply(t.Context(), newPut("key", "new"))
+			require.NoError(t, err)
+			require.Greater(t, time.Since(start), duration)
 		})
 	}
 }

@@ -1,4 +1,4 @@
-Status: open. The search for a file's other descriptors is exact and about three times cheaper than at first, but its cost still grows with the descriptors of the closing process.
+Status: open. The search for a file's other descriptors is exact and much cheaper than at first, but its cost still grows with the descriptors of the closing process.
 
 # The cost of recognizing a last close
 
@@ -93,7 +93,8 @@ The shell with 1,000 outputs was slow because it closes four descriptors of each
 |---|---|---|---|
 | **The numbers that had the inode, and the lowest free ones, are read first** | One descriptor that is read now proves "not last". Otherwise the whole scan follows | 1,000 outputs: 10.1; 9.9; 8.3 s | 4.3; 3.4; 3.7 |
 | **The node's own mount table is cached** | `poll` reports each change of the namespace, and mount ids are unique across namespaces | With 46 more mounts: 5.1; 3.6; 4.4 s. 500 times `echo x > NEW`: 635; 479; 723 ms | 3.0; 3.3; 3.1 s, and 359; 375; 361 ms. 0.5.0 took 1.3; 1.0; 1.0 s, and 816; 526; 514 ms |
-| **From 24 descriptors, the disk write precedes the scan and overlaps its wait** | The scan still begins after all its FLUSH requests | With 100 more descriptors: share 11.0; 11.2; 11.5%, writer p50 30.0; 29.1; 27.4 ms | 10.5; 11.2; 10.3%, and 27.5; 24.2; 28.5 ms. More closes should share a scan on a slower disk, which was not timed |
+| **From 24 descriptors, the disk write precedes the scan and overlaps its wait** | The scan still begins after all its FLUSH requests | With 100 more descriptors: share 11.0; 11.2; 11.5%, writer p50 30.0; 29.1; 27.4 ms | 10.5; 11.2; 10.3%, and 27.5; 24.2; 28.5 ms |
+| The same with 5 ms added to each disk write, on 2 mounts at 250 files/s each with 110 more descriptors, as on separate machines | | Share 8.0; 8.4; 8.5% | 5.5; 5.6; 5.5%. Steal time hid the latency |
 | **A new process of another session has not inherited the file** | A child keeps its parent's session, or starts one with a new id | Share of the search for descendants: 1.5; 1.4; 1.5% | 0.3; 0.3; 0.2% |
 | **A wrap-around of the ids leaves two ranges** | The samples count it | Each open output read the children of all threads | Not timed. `pid_max` can be 32,768, and each refresh of a directory takes an id |
 | The dense part of a table is read without a listing (the commit "Read the dense part of a descriptor table without a listing") | A closed number gives `ENOENT` | Share 10.9; 10.7; 10.6% | 10.0; 10.3; 10.0%, and no gain for 1,000 outputs. Removed: it depended on the kernel's directory positions |
@@ -118,4 +119,5 @@ A last close still reads every descriptor. These were rejected on paper:
 | An eBPF iterator, or the file's reference count | The product uses [no eBPF](exclusion-that-the-kernel-decides.md) |
 | Compare with `kcmp` against sorted files of the node | A comparison costs half a read, and closes could not share it |
 | With one thread, skip the known descriptors of this mount | It would remove the remaining 2 s of 1,000 outputs, but nothing cheap excludes a process that shares the table |
+| Recognize an `epoll` descriptor by its link, because its fdinfo lists each watched file | The link takes the lock of `execve`, whose FLUSH could then wait for that very scan |
 | A synchronous request in the last `fput`, through an `flock` that the kernel releases | The FLUSH must already report errors, so each file would take a second commit |

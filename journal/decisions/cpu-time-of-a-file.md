@@ -29,7 +29,10 @@ in nodes, watchdogs, replicas and generator. Each run had its own process ids an
 | The stack file stays open, and is searched without a copy | Share 1.9; 1.9% | 1.0%, in one run |
 | A process's threads share the absence of writable mappings | Beside one such mapping on the machine: share 4.7; 4.1; 4.3% | 1.0; 0.9; 0.9% |
 
-The first row is the likely cause of the tail. In a process with threads, each doubling of the table waits for an RCU grace period, which took 24 to 42 ms. A node of 0.5.0 stayed below 128 descriptors.
+The tail had already matched that of 0.5.0 on 48 quiet mounts at 134081d5, before the first row. Those commits were not timed singly there, so its cause is not known.
+The candidates are the wrap-around of thread ids, the wait before a scan and the isolated thread.
+
+In a process with threads, each doubling of the table waits for an RCU grace period, which took 24 to 42 ms. A node of 0.5.0 stayed below 128 descriptors.
 The cached files of `/proc` took it past 128 and 256, and it needs more of them just when a burst opens more files.
 
 ## Wrong guesses
@@ -37,6 +40,18 @@ The cached files of `/proc` took it past 128 and 256, and it needs more of them 
 - **Polling.** d25615b8 was suspected for the tail. At 94 files/s for each node on idle cores, polling and the relay had a share of 0.2%, and none at saturation. A worker rarely sends 16 requests in a row.
 - **`tar -x`.** It took 1.6; 1.4; 1.6 s against 2.0; 1.7; 1.5 for 0.5.0, with two mounts on tmpfs and both versions polling. The slowdown on 48 mounts was not reproduced.
 - **The runtime's monitor** has 5% at 17 files/s for each node, in both versions, but only 1% at 94.
+
+## Serial programs
+
+Nothing was built for them. In one run on tmpfs, commits took this much of each entry of Go's `src/net` and `src/go`:
+
+| | µs for each entry | Commits | Their µs | Requests |
+|---|---|---|---|---|
+| `tar -x` | 2,470 | 3.1 | 1,650 | 17 |
+| `cp -a` | 1,890 | 3.2 | 1,270 | 18 |
+| `rm -rf` | 1,660 | 1.1 | 790 | 6 |
+
+[None of those commits can go](waits-of-a-small-file.md). The leader's profile for one serial commit is flat: its largest parts are the send to a follower with 12%, and the apply with 6%.
 
 ## What is left
 

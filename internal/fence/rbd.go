@@ -57,13 +57,21 @@ func findMapping(device *disk.Device) (_ rbd.Mapping, isFound bool) {
 	return rbd.FindMapping(getDescriptorPath(device.Descriptor()))
 }
 
+// checkImageFeatures also excludes an object map, with which the reads of the barrier would not reach the OSDs.
+func checkImageFeatures(mapping rbd.Mapping) error {
+	if mapping.MayHaveExclusiveLock() {
+		return fmt.Errorf("the image of %s has the feature exclusive-lock, with which hosts blocklist each other: "+
+			"create it with --image-shared, or use 'rbd feature disable'", mapping.GetPath())
+	}
+	return nil
+}
+
 func newRBDMethod(config Config, device *disk.Device) (Method, error) {
 	base, isFound := findMapping(device)
 	if !isFound {
 		return nil, fmt.Errorf("the rbd fence needs a whole image of the kernel's RBD driver, but disk %q is none", device.Path())
-	} else if base.MayHaveExclusiveLock() {
-		return nil, fmt.Errorf("the image of disk %q has the feature exclusive-lock, with which hosts blocklist each other: "+
-			"create it with --image-shared, or use 'rbd feature disable'", device.Path())
+	} else if err := checkImageFeatures(base); err != nil {
+		return nil, err
 	}
 	timeout := cmp.Or(config.AgentTimeout, DefaultAgentTimeout)
 	client, clientErr := ceph.NewClient(base, config.AgentOptions, timeout)
@@ -94,7 +102,7 @@ func (m *rbdMethod) openMapping(ctx context.Context, mapOptions ...string) (_ *d
 		err = fmt.Errorf("the new mapping %s has image %+v, but disk %q has %+v", mapping.GetPath(), mapping.GetImage(), m.device.Path(), m.local.Image)
 	}
 	address = mapping.GetClientAddress()
-	if err = cmp.Or(err, ceph.CheckAddress(address)); err != nil {
+	if err = cmp.Or(err, checkImageFeatures(mapping), ceph.CheckAddress(address)); err != nil {
 		return nil, "", errors.Join(err, device.Close())
 	}
 	return device, address, nil

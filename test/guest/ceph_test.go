@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -187,4 +188,52 @@ func TestCephRefusesTheLateWriteOfAPausedNode(t *testing.T) {
 	survivor.Terminate()
 	require.Equal(t, baseMappings, listMappings(t))
 	harness.Run(t, append([]string{"fsck", "--checksums"}, getFlags(0)...)...).RequireSuccess(t)
+}
+
+func TestCephNodeRestartsAndReloads(t *testing.T) {
+	devices := createImage(t, 1, "--image-shared", "--stripe-unit", "64K", "--stripe-count", "4")
+	mappingCount := len(listMappings(t)) + 1
+	cluster := harness.StartCluster(t, harness.Options{Replicas: 1, StoreOnly: true})
+	flags := []string{"--endpoints", cluster.GetState().Endpoints[0], "--disk", devices[0]}
+	harness.Run(t, append([]string{"format"}, flags...)...).RequireSuccess(t)
+	n := cephNode{mount: harness.CreateDirectory(t)}
+	n.arguments = append([]string{"mount", n.mount, "--fence-option", "id=leasefs"}, flags...)
+	n.start(t)
+	testfs.WriteFile(t, n.mount+"/file", "first")
+	testfs.OpenInProcess(t, n.mount+"/file", unix.O_WRONLY).Require(testfs.Call{Operation: testfs.Write, Data: []byte("lost")})
+	n.Kill()
+	n.start(t)
+	testfs.WriteFile(t, n.mount+"/file", "second")
+	require.Len(t, listMappings(t), mappingCount)
+	harness.WaitUntil(t, "the release of what the crashed process kept", func() bool {
+		return !strings.Contains(harness.Run(t, append([]string{"status"}, flags...)...).RequireSuccess(t), "FENCED NODE")
+	})
+
+	n.Process = n.Reload(n.mount)
+	testfs.Append(t, n.mount+"/file", ", third")
+	testfs.RequireContent(t, n.mount+"/file", "second, third")
+	require.Len(t, listMappings(t), mappingCount)
+	n.Terminate()
+	harness.Run(t, append([]string{"fsck", "--checksums"}, flags...)...).RequireSuccess(t)
+}
+
+// The OSD is alive, and could serve a client with an old map.
+func TestCephFenceFailsWhileAPlacementGroupIsDown(t *testing.T) {
+	devices := createImage(t, 1, "--image-shared")
+	device, method, err := openImage(t, devices[0])
+	require.NoError(t, err)
+	writer, err := method.Attach(t.Context(), 1)
+	require.NoError(t, err)
+	defer writer.Close()
+	fencer, err := fence.New(fence.Config{AgentOptions: map[string]string{"id": "leasefs"}, AgentTimeout: 10 * time.Second}, device, uuid.Nil)
+	require.NoError(t, err)
+	runCeph := func(arguments ...string) { harness.RunProgram(t, nil, "ceph", arguments...).RequireSuccess(t) }
+	runCeph("osd", "set", "noup")
+	runCeph("osd", "down", "0")
+	err = fencer.Fence(t.Context(), writer.Identity())
+	t.Log(err)
+	require.Error(t, err)
+	runCeph("osd", "unset", "noup")
+	require.NoError(t, method.Fence(t.Context(), writer.Identity()))
+	require.ErrorIs(t, writer.Write(0, [][]byte{{1}}), fence.ErrFenced)
 }

@@ -27,6 +27,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The mount point is reserved before anything can fail, and has its own configuration file](decisions/mount-point-before-the-store.md)
 - [Mutual TLS for the NBD server](decisions/nbd-mutual-tls.md)
 - [The NBD server does its own I/O](decisions/nbd-server.md)
+- [The head of the queue publishes the writes behind it](decisions/combined-writes.md)
 - [Large reads beside publishing, and slow disk servers](decisions/slow-stripes.md)
 - [A commit on a network](decisions/network-commit.md)
 - [Kernels before Linux 6.6](decisions/old-kernels.md)

@@ -100,7 +100,7 @@ The unlock stores an exclusive delegation with a marker as the key of the head o
 | Before | 203, 171, 168, 185, 147, 136, 67, 143 | 0.84, 1.00, 0.96, 0.87, 1.17, 1.28, 5.15, 1.15 |
 | With reservations | 195, 176, 203, 232, 167, 170, 193, 202 | 0.96, 1.11, 0.99, 0.90, 1.22, 1.21, 1.10, 1.01 |
 
-That is about 20% at an equal commit time. Three commits remain in series: the inode's lock, the publication and the unlock. The goal of 3 times the rate of 0.5.0 is missed for all three workloads.
+That is about 20% at an equal commit time. Three commits remain in series: the inode's lock, the publication and the unlock. That missed the goal of 3 times the rate of 0.5.0, which `overwrite` has since [met without the lock](decisions/combined-writes.md).
 
 | Not built | Reason, and the estimated gain |
 |---|---|

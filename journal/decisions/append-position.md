@@ -97,6 +97,24 @@ each for a commit of its entry that another node's commit had made needless.
 
 Not built: counting a node as a delegate during its round, which needs a second round for the appends that it has let pass. A version in the append-only key fails as the proof, because each compaction changes it.
 
+## The rest of the gap to 0.5.0
+
+| Cause | Change | By itself |
+|---|---|---|
+| A `close` read the mount table for each descriptor with the log's inode number: 28% of the nodes' CPU time | It reads the table once | `--sync close`: 442 and 449, then 682 records/s in one run |
+| Each save read all subscriptions and unsaved appends after its commit | With about a dozen delegates or more, conditions of the commit prove the delegation (`lock/delegates.go`). A false one costs a second commit | 0.46 store reads for each record, against 1.3. No gain in rate was measurable: 2,307; 2,386; 2,358 against 1,279; 2,710; 2,551 |
+| Each compaction marked the kernel's size as stale, so nearly every reopen refreshed it | Not on a node that only appends | `--sync close`: 840; 763; 709 against 461; 543; 442 |
+
+Those runs had 32 mounts on four cores, at a load average of 100 to 240. With all three, on 48 mounts and 32 cores that ran nothing else, records/s in three alternating runs:
+
+| Load | 0.5.0 | Now |
+|---|---|---|
+| `--sync fsync` | 10,244; 5,181; 10,553 | 3,672 (with much steal time); 10,618; 11,036 |
+| `--sync close` | 6,303; 5,558; 8,730 | 2,537; 2,333; 3,534 |
+
+**The second is still at 0.4 times.** Its four writers on each mount are threads of one process, so each `close` [searches](cost-of-the-last-close.md) all descriptors and tells its own from three others of the same file. That is the largest
+single item of a flat profile, at 20% with its probes. With `--workers 1`, on the 32 mounts, the rate is 636; 724; 685 against 306; 334; 361.
+
 ## Why concurrent appends stay in W16
 
 The functions are those of Linux 6.12.124. `TestPositionAfterSimultaneousAppends` shows the same on 7.3.

@@ -49,5 +49,12 @@ The rig with six disk servers and two nodes on four cores, at a load average of 
 | Skipping alone | 8; 15; 23 | 53; 31; 50 |
 | Both | 23; 11; 11 | 40; 9; 10 |
 
-Without a stopped server, a node skipped 0 to 12% as much as it wrote, and 25% when the load saturated the cores. `leasefs_disk_skipped_bytes_total` counts that.
+`bench stream --size 512MiB` on that rig, in MB/s, at a load average of 190:
+
+| Build | No stopped server: write; read | One stopped server: write; read |
+|---|---|---|
+| Before | 297, 372, 346; 397, 573, 469 | 188, 212, 210; 233, 277, 270 |
+| Skipping alone | 305, 407, 368; 473, 528, 518 | 358, 377, 264; 574, 515, 473 |
+
+Without a stopped server, a node skipped 0 to 12% as much as it wrote, and 21 to 41% when the load saturated the cores. `leasefs_disk_skipped_bytes_total` counts that.
 Reads of data that is already on a slow server still wait for it.

@@ -59,7 +59,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 				return current.size, current.device == o.server.device.Number && current.inode == inode
 			}, kernelcopy.OwnStat{Returned: stat.returned, IsWaitingForPage: func() bool { return o.server.proc.IsWaitingForPage(thread) }})
 		}
-		out.Attr = o.convertAttributes(&attributes)
+		out.Attr = o.describeNode(in.NodeId, &attributes)
 		return toStatus(err)
 	}
 	if err := o.server.WalkBarriers.WaitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
@@ -158,7 +158,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		if err == nil && attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			o.server.watchCall(ctx, &in.InHeader, inode)
 		}
-		out.Attr = o.convertAttributes(&attributes)
+		out.Attr = o.describeNode(in.NodeId, &attributes)
 		return err
 	})
 }

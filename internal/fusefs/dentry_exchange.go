@@ -219,6 +219,6 @@ func (o *operations) tryConfirmOldName(ctx context.Context, swap *dentryExchange
 		return false
 	}
 	side.isConfirmed.Store(true)
-	out.NodeId, out.Attr = side.node, o.convertAttributes(&attributes)
+	out.NodeId, out.Attr = side.node, o.describeNode(side.node, &attributes)
 	return true
 }

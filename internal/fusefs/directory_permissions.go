@@ -23,6 +23,15 @@ func getPermissions(directory *vfs.Attributes) nodeid.Permissions {
 	return nodeid.Permissions{Mode: directory.Mode, UID: directory.UID, GID: directory.GID}
 }
 
+// describeNode returns the attributes of node for a reply that the kernel can apply. The history of a directory must have each such
+// reply, or it misses a later change back to the permissions that it has last seen.
+func (o *operations) describeNode(node uint64, attributes *vfs.Attributes) fuse.Attr {
+	if attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		o.server.directories.NotePermissions(node, getPermissions(attributes))
+	}
+	return o.convertAttributes(attributes)
+}
+
 // applyDirectoryPermissions precedes the reply to a GETATTR of a directory. After a change of its permissions, it returns
 // only once the kernel has those of attributes, or newer ones.
 func (o *operations) applyDirectoryPermissions(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) error {

@@ -93,6 +93,6 @@ func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, de
 	if err != nil || attributes.Links == 0 || !o.server.directories.TryRepeatLookup(r.node) {
 		return false, nil
 	}
-	out.NodeId, out.Attr = r.node, o.convertAttributes(&attributes)
+	out.NodeId, out.Attr = r.node, o.describeNode(r.node, &attributes)
 	return true, nil
 }

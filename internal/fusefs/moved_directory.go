@@ -277,6 +277,6 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 		move.finishLogged.Store(new(o.moveLog.startMove(oldParent, move.inode)))
 	}
 	move.offered.Store(&entry)
-	out.NodeId, out.Attr = move.node, o.convertAttributes(&attributes)
+	out.NodeId, out.Attr = move.node, o.describeNode(move.node, &attributes)
 	return true
 }

@@ -121,7 +121,7 @@ func (o *operations) confirmDentry(ctx context.Context, entry nodeid.Entry, out 
 	} else if o.moveLog.isMoving(inode) || o.server.directories.GetEntry(node) != entry || !o.server.directories.TryRepeatLookup(node) {
 		return fuse.EINTR
 	}
-	out.NodeId, out.Attr = node, o.convertAttributes(&attributes)
+	out.NodeId, out.Attr = node, o.describeNode(node, &attributes)
 	return fuse.OK
 }
 

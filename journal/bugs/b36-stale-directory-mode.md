@@ -6,3 +6,11 @@
 - **Fix:** the node remembers the mode and owner in its replies for each directory. After a change, a GETATTR returns only once a refresh has reached the kernel's copy.
 - **Tests:** `TestPathWalkUsesTheLatestModeOfItsFirstDirectory`. Both scripts pass.
 - **Cost:** an open by handle and one more GETATTR after each `chmod` or `chown` of a directory.
+
+## A change back to an earlier mode
+
+- **How it showed:** on a starved machine, that test once got `EACCES` after a remote `chmod 755`. It then passed 174 times, so the cause comes from reading the code.
+- **Cause:** the history lacked the replies to the refresh itself, to SETATTR and to the node's own lookups. A delayed GETATTR noted 755, and its refresh gave the kernel 700.
+  The next change to 755 then looked like none. With the modes swapped, a walk would have been allowed.
+- **Fix:** `describeNode` notes each of those replies.
+- **Test:** `TestChangeBackToAnOldModeNeedsARefresh`.

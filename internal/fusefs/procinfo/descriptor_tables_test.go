@@ -35,7 +35,10 @@ func startShell(t *testing.T) *shell {
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
-	return &shell{t, command, input, bufio.NewReader(output), uint32(command.Process.Pid), status.Ino}
+	s := &shell{t, command, input, bufio.NewReader(output), uint32(command.Process.Pid), status.Ino}
+	// Descriptors that the test process has inherited would shift the numbers that the shell allocates.
+	s.runLine(`for path in /proc/$$/fd/*; do number=${path##*/}; ((number < 3)) || exec {number}>&-; done`)
+	return s
 }
 
 func (s *shell) runLine(line string) {

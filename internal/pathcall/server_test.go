@@ -48,7 +48,7 @@ func (d *directoryTree) MayBypassKernel() bool { return !d.mustWait.Load() }
 func (d *directoryTree) NoteCall()             {}
 func (d *directoryTree) IsPolling() bool       { return d.isPolling.Load() }
 
-// client stands for the library. Its mount is /dev/shm, which has no other below it.
+// client stands for the library. Its mount is /dev/shm.
 type client struct {
 	t          *testing.T
 	tree       *directoryTree
@@ -68,6 +68,19 @@ func openStart(t *testing.T, path string) (descriptor int32, _ start, device uin
 	return int32(directory.Fd()), start{inode: status.Ino, mountID: status.Mnt_id}, getDevice(&status)
 }
 
+// setMountTable gives table a constant mountinfo with one mount. With the real one, a server declines calls while another process mounts.
+func setMountTable(t *testing.T, table *mountTable, mountID uint64) {
+	path := t.TempDir() + "/mountinfo"
+	line := fmt.Appendf(nil, "%d 0 %d:%d / /dev/shm rw - tmpfs tmpfs rw\n", mountID, unix.Major(table.device), unix.Minor(table.device))
+	require.NoError(t, os.WriteFile(path, line, 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	table.file, table.descriptor = file, int32(file.Fd())
+	_, isUsable := table.findMount(mountID)
+	require.True(t, isUsable)
+}
+
 func newClient(t *testing.T, seals int) *client {
 	c := &client{t: t, tree: new(directoryTree), thread: Thread{ID: uint32(os.Getpid()), UID: uint32(os.Getuid()), GID: uint32(os.Getgid())}}
 	caller, err := openCaller(c.thread)
@@ -78,9 +91,7 @@ func newClient(t *testing.T, seals int) *client {
 	rootDescriptor, root, device := openStart(t, "/dev/shm")
 	c.root, c.server = root, NewServer(c.tree, c.tree, device)
 	t.Cleanup(c.server.Close)
-	if _, isUsable := c.server.mounts.findMount(root.mountID); !isUsable {
-		t.Skip("/dev/shm has a mount below it")
-	}
+	setMountTable(t, &c.server.mounts, root.mountID)
 	c.descriptor, err = unix.MemfdCreate("test", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
 	require.NoError(t, err)
 	t.Cleanup(func() { unix.Close(c.descriptor) })

@@ -286,3 +286,17 @@ func TestCombinedWriteIsNotOlderThanItsInput(t *testing.T) {
 		require.GreaterOrEqual(t, output.ModifyTime, input.ModifyTime)
 	})
 }
+
+func TestSyncFailsIfItCannotFinishACombinedWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newContendedFile(t, 3)
+		require.NoError(t, f.writeSlot(t.Context(), 1, 1, 'x'))
+		f.writers[1].isPartitioned.Store(true)
+		failure := make(chan error, 1)
+		go func() { failure <- f.writers[1].handle.Sync(t.Context()) }()
+		require.ErrorIs(t, f.rename(), vfs.ErrIncompleteFile)
+		f.writers[1].isPartitioned.Store(false)
+		require.ErrorIs(t, <-failure, kv.ErrFenced)
+	})
+}

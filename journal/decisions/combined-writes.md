@@ -38,6 +38,8 @@ On 32 mounts, a write took 3.4 commits and 3.6 store reads with its verification
 - The first version refused a record with any writer's entry. A maintenance pass sometimes stores one before the appender key exists, and all nodes then fell back to the lock: 600 a second on 32 mounts, against 1,275.
   The head now keeps such entries, and each owner remembers the record from the read of its outcome, for the losses that its `fsync` must report.
 - The head stamped all writes with its own clock, so an output could be older than its input. The check of the promises found that. An offer now has a time.
+- An `fsync` ignored a failed deletion of the appender key, so it could succeed during a fence that then marked the file. It now fails. On a full store it still succeeds, and a crash before the
+  next maintenance pass with room marks a complete file. Shared logs have the same gap.
 - The simulation's ordinary seeds have few nodes, mixed calls and a small volume. `TestOverwriteSeeds` has a profile for this path. Its first 600 seeds passed, but a sample of their traces had no combined write,
   because the admission of a write on a small volume takes the lock. With a larger one, 14 of 30 seeds had one; 3,496 seeds then passed, and 4 were too concurrent to decide.
 

@@ -2,6 +2,7 @@ package appendbuffer
 
 import (
 	"context"
+	"errors"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -78,14 +79,16 @@ func (a *Appender) maintain(ctx context.Context, b *Buffer) {
 	a.commitAppenderKey(b, &operation)
 }
 
-// commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again.
-func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) {
+// commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again, unless isFenced.
+func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) (isFenced bool) {
 	a.planWithdrawal(b, operation)
-	if _, err := a.config.Transactions.Commit(operation); err != nil {
+	_, err := a.config.Transactions.Commit(operation)
+	if err != nil {
 		b.registeredAppender.Store(a)
 	} else {
 		b.isAnnounced.Store(false)
 	}
+	return errors.Is(err, kv.ErrFenced)
 }
 
 // planUnregistration deletes the appender key, unless it stands for appends that operation does not publish, their loss,
@@ -110,8 +113,8 @@ func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 	}
 	defer b.publishing.Unlock()
 	var operation kv.Operation
-	if a.planUnregistration(b, &operation) {
-		a.commitAppenderKey(b, &operation)
+	if a.planUnregistration(b, &operation) && a.commitAppenderKey(b, &operation) {
+		return kv.ErrFenced // The revocation of the key marks the file.
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ The node declines the `stat` of a file that is open on its mount. That one has t
 
 ## Results
 
-The tree has 4,980 files of 3,000 bytes in 67 directories, and is read on another mount than its writer's. The node and the program share 4 cores of the VM, with one replica.
+The tree has 4,980 files of 3,000 bytes in 67 directories, and is read on another mount than its writer's. The cluster has one replica, and shares the VM with other work.
 Runs alternate, and all but the first find the node's caches warm. Times are in ms, as the median and range.
 
 | Work | FUSE requests: mount | With `exec` | Calls with a path | Mount | With `exec` | Ratio | Runs, load average |
@@ -93,7 +93,7 @@ A call takes about 9 µs on the loaded machine, and 12 at depth 9. The guess had
 | `poll` of the mount table | 0.5 |
 | The library's four system calls, the program, and the two cache line transfers | The remaining 3 |
 
-`du` also spends 19 ms in the mount's 8 requests for each directory. So even free calls would make it only 12 times as fast, and 10 times needs 1 µs for a call, which excludes any round trip.
+`du` also spends about 18 ms on its start and the mount's 8 requests for each directory. So even free calls would make it only 13 times as fast, and 10 times needs 1 µs for a call, which excludes any round trip.
 
 ## Not built
 

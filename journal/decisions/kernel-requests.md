@@ -96,4 +96,4 @@ In virtual time, with reads of 8 ms and removals of 20, lookups under the lock a
 ## What is left
 
 - A caller that does not own a directory with group permissions should cost a GETXATTR for each check too, because each GETATTR drops the cached ACL. That was not measured.
-- A walk has 3 to 20 requests for each file, so only a client library that passes whole paths can make it several times faster.
+- A walk has 3 to 20 requests for each file, so only a [client library that passes whole paths](exec.md) can make it several times faster.

@@ -88,3 +88,31 @@ func TestPacingEmptiesTheQueueOfManyClients(t *testing.T) {
 		}
 	}
 }
+
+func TestStrictIntervalHoldsAResponseOnlyBesideAnotherCall(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, server *testServer, client *Client) {
+		server.pacing.interval.Store(int64(maxSendInterval))
+		measureShortestCall := func() (shortest time.Duration) {
+			shortest = testTimeout
+			for range 20 {
+				start := time.Now()
+				_, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoInline}, testTimeout)
+				require.NoError(t, err)
+				shortest = min(shortest, time.Since(start))
+			}
+			return shortest
+		}
+		require.Less(t, measureShortestCall(), maxResponseHold)
+		heldCall := make(chan error)
+		go func() {
+			_, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoAfterRelease}, testTimeout)
+			heldCall <- err
+		}()
+		<-server.held
+		start := time.Now()
+		measureShortestCall()
+		require.Greater(t, time.Since(start), maxResponseHold) // A running flush also takes the later responses.
+		close(server.released)
+		require.NoError(t, <-heldCall)
+	})
+}

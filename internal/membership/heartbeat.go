@@ -4,11 +4,24 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
+
+// A listing of the silent members in each heartbeat costs nodes times silent members, for the whole grace. So while many are silent and
+// nothing changes, a member outside the oldest only counts them in one heartbeat for each silencesPerSkip, up to maxSkippedListings.
+const silencesPerSkip, maxSkippedListings = 16, 7
+
+func countSkippedListings(rank int32, previous, current []kv.Pair) int32 {
+	isSettled := slices.EqualFunc(previous, current, func(x, y kv.Pair) bool { return x.ModRevision == y.ModRevision && meta.IsSilenceConfirmed(y) })
+	if rank < monitorCount || !isSettled {
+		return 0
+	}
+	return int32(min(len(current)/silencesPerSkip, maxSkippedListings))
+}
 
 // sendHeartbeat gives up after ValidityWindow, because a later reply would not extend the validity, and
 // the client's timeouts grow with each retry.
@@ -28,11 +41,16 @@ func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
 func (i *Incarnation) tryExtendValidity(ctx context.Context) (isSilent bool, err error) {
 	aliveKey := meta.ClassAlive.Key(i.ID)
 	sentAt := i.Now()
-	snapshot, err := i.Client.ReadAlone(ctx,
+	known, skipsListing := *i.silences.Load(), i.listingSkipCount.Load() > 0
+	queries := []kv.Query{
 		kv.Get(aliveKey),
-		kv.Query{Span: kv.Span{Start: meta.ClassAlive.Key(), End: aliveKey}, Limit: monitorCount + len(*i.silences.Load())},
+		{Span: kv.Span{Start: meta.ClassAlive.Key(), End: aliveKey}, Limit: monitorCount + len(known)},
 		kv.List(meta.ClassSilence.Key()),
-	)
+	}
+	if skipsListing {
+		queries[1], queries[2] = kv.Query{Span: meta.ClassSilence.GetSpan(), CountOnly: true}, kv.Get(meta.ClassSilence.Key(i.ID))
+	}
+	snapshot, err := i.Client.ReadAlone(ctx, queries...)
 	if errors.Is(err, kv.ErrStoreRolledBack) || (err == nil && !snapshot.Results[0].GetFirst().Exists()) {
 		slog.Error("this node's lease is gone; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
 		i.end()
@@ -41,7 +59,12 @@ func (i *Incarnation) tryExtendValidity(ctx context.Context) (isSilent bool, err
 		return false, err
 	}
 	silences := snapshot.Results[2].Pairs
-	if i.silences.Store(&silences); hasSilence(silences, i.ID) {
+	if !skipsListing {
+		i.silences.Store(&silences)
+	} else if i.listingSkipCount.Add(-1); snapshot.Results[1].Count != int64(len(known)) {
+		i.listingSkipCount.Store(0)
+	}
+	if hasSilence(silences, i.ID) {
 		return true, nil
 	}
 	if now, previous := i.Now(), i.GetValidUntil(); previous != 0 && now > previous {
@@ -51,7 +74,10 @@ func (i *Incarnation) tryExtendValidity(ctx context.Context) (isSilent bool, err
 	i.validUntil.Store(int64(sentAt + ValidityWindow))
 	renewed := make(chan struct{})
 	close(*i.renewed.Swap(&renewed))
-	i.rank.Store(getRank(snapshot.Results[1], silences))
+	if !skipsListing {
+		i.rank.Store(getRank(snapshot.Results[1], silences))
+		i.listingSkipCount.Store(countSkippedListings(i.rank.Load(), known, silences))
+	}
 	wait.Signal(i.heartbeats)
 	return false, nil
 }

@@ -89,8 +89,9 @@ type Incarnation struct {
 	isSlotDeferred atomic.Bool
 	// revoked has the ids of members that are known to be gone.
 	revoked idSet
-	// silences has the pairs of meta.ClassSilence at the last heartbeat.
-	silences atomic.Pointer[[]kv.Pair]
+	// silences has the pairs of meta.ClassSilence at the last heartbeat that has listed them. The next listingSkipCount do not.
+	silences         atomic.Pointer[[]kv.Pair]
+	listingSkipCount atomic.Int32
 	// reconnectDeadline is the boot time until which other members may be recovering from an outage that this one has had too.
 	reconnectDeadline atomic.Int64
 	lastAlive         atomic.Pointer[aliveMember]

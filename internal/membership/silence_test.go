@@ -172,3 +172,35 @@ func TestHeartbeatsOfASuspectedMemberExtendNoValidity(t *testing.T) {
 		require.Less(t, waitForRevocation(t, waiter, blocker), 6*time.Second)
 	})
 }
+
+// The survivors list the silent members only in some heartbeats.
+func TestSilenceBesideManyOthersStopsTheValidityAndReplacesTheCoordinator(t *testing.T) {
+	const survivorCount, silentCount = 6, 64
+	for phase := range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			members := joinWithGrace(v, survivorCount+silentCount)
+			for _, member := range members[survivorCount:] {
+				member.isPartitioned.Store(true)
+			}
+			time.Sleep(10*time.Second + time.Duration(phase)*membership.HeartbeatInterval)
+
+			var operation kv.Operation
+			operation.Put(meta.ClassSilence.Key(members[5].ID), nil)
+			_, err := v.Client.Apply(t.Context(), &operation)
+			require.NoError(t, err)
+			time.Sleep(5 * time.Millisecond)
+			for validUntil := members[5].GetValidUntil(); members[5].GetValidUntil() == validUntil; {
+				time.Sleep(time.Millisecond)
+			}
+			require.Equal(t, silentCount, v.CountKeys(meta.ClassSilence), "a heartbeat has extended the validity beside its silence key")
+
+			time.Sleep(5 * time.Second)
+			for _, member := range members[:3] {
+				member.isPartitioned.Store(true)
+			}
+			time.Sleep(2500 * time.Millisecond)
+			require.True(t, members[3].IsCoordinator())
+		})
+	}
+}

@@ -1,4 +1,4 @@
-Status: built. A replaced replica needs one snapshot at any size of the state. Whether it then closes its lag depends on its apply rate, which is open.
+Status: built. A replaced replica needs one snapshot at any size of the state. It then [closed its lag](../hundred-million-files.md#the-catch-up) at 13,000 files/s, but not at 35,000 on a busy machine.
 
 # The leader keeps its log on disk for a follower that is catching up
 

@@ -1,4 +1,4 @@
-Status: built. The merger keeps up with 150,000 scattered frees a second on 160 TiB in the simulation. Space then returns minutes late, and the readers of the whole free log are open.
+Status: built. The merger keeps up with 150,000 scattered frees a second on 160 TiB in the simulation. Space then returns minutes late.
 
 # Scattered frees are swept in block order
 
@@ -36,5 +36,5 @@ The figures are the longest logs, in seconds of records.
 ## Open
 
 - The rescans grow with the square of the log. The last run took 437 s of real time on a loaded machine, simulated store included, so 160 TiB at that rate may be near the limit of one core.
-- `fsck` lists the whole free log for each usage page, and an exact quota check does on a volume with snapshots. A response holds 256 MiB, about 40 million frees. Both should scan it.
+- `fsck` and an exact quota check [read the whole log in pages](../hundred-million-files.md#the-free-log).
 - A continuous sweep writes an estimated 27 MB/s to the store. Pacing it would trade that against the length of the log.

@@ -21,8 +21,8 @@ Only the last was built.
 A member answers by writing the key of each open file that has none. A locked file gets no key, so it refreshes that file's kernel copy instead. No test isolates this case.
 The writer then lists and notifies the subscribers of its file as usual.
 
-A round depends on every open file of every member, which a notification of one file does not. It therefore runs in the background, and after 8 s callers notify directly,
-so it cannot deadlock. Below 64 members direct notifications are cheap and faster, and stay.
+A round depends on every open file of every member, which a notification of one file does not. It therefore runs in the background, and [can end without its stalled members](faults-of-many-nodes.md),
+which callers notify directly, so it cannot deadlock. Below 64 members direct notifications are cheap and faster, and stay.
 
 The end key has a revision as its value. A migrated or restored store renumbers revisions, so the value counts only if it was written after the caller's change.
 
@@ -40,5 +40,5 @@ The seeds have too few nodes for a shared round, so they and `test/cmd/nodescale
 ## Open
 
 - If nodes die together with the leader, any of them may have the file open, so the change waits until their leases end: 3.8 s on 36 mounts. New files do not wait.
-- A reader stands for all members of its holder group, of which there are 63. With 500 members a change can wait for a dead node that never read the file.
+- With more than 32 readers, each stands for all members of its holder group, of which there are 63. A change can then wait for a dead node that never read the file.
 - Broadcasts of owners and directory renames wait for each 120 recipients in turn.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -55,6 +56,7 @@ type agentProgram struct {
 	path    string
 	options string
 	timeout time.Duration
+	slots   slotSet
 	// isAddressingProven means that proveAddressing has succeeded.
 	isAddressingProven *atomic.Bool
 	// inheritedLock, if set, stays open in the agent and its descendants.
@@ -89,6 +91,7 @@ func newAgentProgram(config Config) (*agentProgram, error) {
 	}
 	return &agentProgram{
 		path: path, options: options.String(), timeout: cmp.Or(config.AgentTimeout, DefaultAgentTimeout), isAddressingProven: new(atomic.Bool),
+		slots: make(slotSet, agentSlotsPerCPU*runtime.NumCPU()),
 	}, nil
 }
 

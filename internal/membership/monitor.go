@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
@@ -117,10 +118,15 @@ func (m *monitor) takeOverFence(ctx context.Context, member meta.Member, observe
 }
 
 func (m *monitor) fenceUnlessRevoked(ctx context.Context, member meta.Member, observedAt time.Duration) error {
+	release, err := fence.AcquireSlot(ctx, m.Fence) // Another node may fence member during this wait.
+	if err != nil {
+		return err
+	}
+	defer release()
 	if isRevoked, err := m.IsRevoked(ctx, member.Incarnation); isRevoked || err != nil {
 		return err
 	}
-	err := fenceMember(ctx, m.Config, member, observedAt)
+	err = fenceMember(ctx, m.Config, member, observedAt)
 	if err == nil {
 		m.revoked.add(member.Incarnation)
 	}

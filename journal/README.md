@@ -51,6 +51,8 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [After a restore, an old chunk is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
 - [A lease ends only when that helps another node](decisions/silent-members.md)
 - [Scattered frees are swept in block order](decisions/scattered-frees.md)
+- [What a fault costs in a large cluster](decisions/faults-of-many-nodes.md)
+- [One packet for each node and interval](decisions/strict-pacing.md)
 - [Many nodes search for areas at different offsets](decisions/spread-claims.md)
 - [Writers share one notification after an election](decisions/shared-rounds.md)
 - [Admit a split write whole](decisions/split-write-admission.md)
@@ -116,6 +118,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [store-execution](store-execution.md): Executing writes during their replication
 - [store-cold-keys](store-cold-keys.md): Keys outside the cache
 - [store-recovery](store-recovery.md): A replica with an empty or outdated disk
+- [hundred-million-files](hundred-million-files.md): A catch-up, a snapshot and `fsck` with 100 million files
 - [failover](failover.md): Failover of the leader
 - [pacing](pacing.md): Pacing, task directories and 128 nodes
 - [follower-reads](follower-reads.md): Linearizable reads on followers (removed)

@@ -46,11 +46,28 @@ The first timeout is now three times the latest slow answer, from 400 ms to 1.5 
 | The same beside directory renames | 80 | 783; 367; 4.7 s | 562; 244; 39 ms |
 | The leader and a silent quarter | 80 | 743; 340; 5.3 s | 526; 207; 5.5 s |
 | The leader, and a node that cannot commit | 80 | 1,069; 343; 13 s | 492; 141; 13 s |
-ROWS500
+| None | 500 | 446; 250; 56 ms | 412; 160; 40 ms |
+| A silent quarter | 500 | 522; 884; 5.6 s | 472; 382; 40 ms |
+| The leader and a silent quarter | 500 | 509; 1,172; 7.9 s | 471; 310; 6.0 s |
 
 These are the first six changes together. By key class, the fifth removes most `read:=` requests, the second most bytes of `read:M`, and the third most lease ages beside renames.
+
+With 500 nodes both faults still exceeded the test's bound on bytes, because each heartbeat listed the silent members (221 of 382 KiB). While that list is long and unchanged, most heartbeats now only count it.
+That was not measured again. The simulated leader's longest queue fell from 172 to 6 ms, and the longest publication beside the double fault from 2.4 to 0.8 s.
+
+## Fencers that were fenced
+
+On 485 machines with one core each (726a354b), three live nodes were fenced after the double fault. At least two had started an agent for many of the 121 dead at once, and then missed their heartbeats.
+Four restarted nodes were switched off just after their join, probably by those agents, and their `mount` exited.
+
+- A node now starts at most four such fences for each CPU within 3 s. A fence that takes longer frees its slot, so that a slow power switch or a hung agent does not block the others. One that has waited first checks whether another node has recorded it.
+  The cost: with one CPU and an agent that takes over 3 s, 121 fences start within 90 s, unless other nodes take them over.
+- A lower priority for agents was not built. On a busy host it would starve the fence for which other nodes wait.
+- A mount whose incarnation ends before it serves tries three times.
+
+Only unit tests cover these two changes. No large run has followed them.
 
 ## Open
 
 - After the leader's death nobody knows which files a dead node had open, so an append waits 4 to 6 s for its lease. Only a replicated history of read leases would change that.
-- Each heartbeat lists the silent members, which is N × D rows: an estimated 10 MB/s with 125 of 500. Listing them less often would delay the choice of a new coordinator.
+- The watchdog's changes were measured on 24 mounts, and not again on 500.

@@ -45,9 +45,11 @@ Then each replica ran in a network namespace behind `tc tbf mpu 4000`, which lim
 |---|---|---|---|---|
 | 485; 20,000 | 2e34912d | 1,000 to 2,000 | 1,000 to 1,400 | Up to 843 packets |
 | 485; 20,000 | Strict, at 40 to 80 ms | 2,100 to 4,200 | 450 to 950 | Mostly empty |
-ROWS300
+| 300; 9,000 | Strict, at 55 to 100 ms | 1,200 to 2,000, and 626 across the leader's death | 600 to 950 | Up to 996 packets |
 
-That process shared the four cores with the replicas, so the first two rows are also limited by CPU. The changes were not timed apart.
+That process shared the four cores with the replicas, so these rows are also limited by CPU. The changes were not timed apart.
+
+On the 485 machines, 726a354b then saturated at 20,955 files/s with an interval of 53 ms, in one run. That run had 24 threads on each node, and other changes lie between the two.
 
 ## Open
 

@@ -191,6 +191,42 @@ func TestCombinedWriteLeavesItsHandleUnfinished(t *testing.T) {
 	}
 }
 
+// Only the appender key shows that the handle is unfinished, and the leave of the predecessor deletes that key.
+func TestHandoverKeepsACombinedWriteUnfinished(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newContendedFile(t, 3)
+		waitForHead := f.startSlowHead()
+		require.NoError(t, f.writeSlot(t.Context(), 1, 1, 'x'))
+		waitForHead()
+		require.Equal(t, 1, f.volume.CountKeys(meta.ClassAppender))
+		w := &f.writers[1]
+		for _, step := range []func() error{w.fs.StopCaching, w.fs.DropPages, w.fs.PublishForHandover, w.fs.CheckSuspended} {
+			require.NoError(t, step())
+		}
+		state := w.handle.Export()
+		leave, err := w.fs.Retire(t.Context())
+		require.NoError(t, err)
+		member := f.volume.NewConfig(func() memstore.Delivery { return memstore.Delivery{DropsRequest: w.isPartitioned.Load()} }, nil)
+		member.Predecessor = w.fs.GetIncarnation()
+		successor, err := vfs.Start(t.Context(), vfs.Config{Membership: member, Volume: f.volume.Volume, Disk: f.volume.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+		require.NoError(t, err)
+		defer func() {
+			w.isPartitioned.Store(false)
+			time.Sleep(time.Minute)
+			assert.NoError(t, successor.Close(context.Background()))
+		}()
+		successor.ImportHandle(state, false)
+		refreshKernel, err := successor.AdoptHandles(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, refreshKernel(t.Context()))
+		require.NoError(t, leave(t.Context()))
+		require.Equal(t, "hxc", f.readSlots())
+		w.isPartitioned.Store(true)
+		require.ErrorIs(t, f.rename(), vfs.ErrIncompleteFile)
+	})
+}
+
 func TestInterruptedOfferTakesEffectOnlyIfItsWriteSucceeds(t *testing.T) {
 	t.Parallel()
 	var successCount, failureCount int

@@ -1,8 +1,10 @@
 package applications
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -22,6 +24,8 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+var previousRelease = flag.String("previous-release", "", "absolute path of an older leasefs program of this volume format, from which each test's first reload upgrades")
+
 // reloadedNode is a node beside a cluster of one. Its program is a symbolic link, which a test can replace.
 type reloadedNode struct {
 	*harness.Process
@@ -33,10 +37,15 @@ type reloadedNode struct {
 func startReloadedNode(t *testing.T, flags ...string) *reloadedNode {
 	n := &reloadedNode{t: t, cluster: harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), program: t.TempDir() + "/leasefs", hookDirectory: t.TempDir()}
 	n.mount, n.other = harness.CreateDirectory(t), n.cluster.GetMount(0)
-	require.NoError(t, os.Symlink(harness.GetBinary(t), n.program))
+	require.NoError(t, os.Symlink(cmp.Or(*previousRelease, harness.GetBinary(t)), n.program))
 	n.Process = harness.StartProgram(t, []string{"LEASEFS_HOOK_DIR=" + n.hookDirectory}, n.program, append([]string{"mount", n.mount, "--dir", n.cluster.Directory}, flags...)...)
 	harness.WaitUntil(t, "the mount", func() bool { return strings.Contains(n.ReadLog(), "msg=serving") })
+	n.installProgram(harness.GetBinary(t))
 	return n
+}
+
+func (n *reloadedNode) installProgram(path string) {
+	require.NoError(n.t, errors.Join(os.RemoveAll(n.program), os.Symlink(path, n.program)))
 }
 
 func (n *reloadedNode) reload() { n.Process = n.Reload(n.mount) }
@@ -126,10 +135,9 @@ func TestFailedReloadLeavesTheOldProcessServing(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(n.program))
 	requireFailure("no such file")
-	require.NoError(t, os.Symlink("/bin/false", n.program))
+	n.installProgram("/bin/false")
 	requireFailure("has exited")
-	require.NoError(t, os.Remove(n.program))
-	require.NoError(t, os.Symlink(harness.GetBinary(t), n.program))
+	n.installProgram(harness.GetBinary(t))
 	for _, point := range []hook.Name{hook.BeforeSuccessorJoin, hook.AfterSuccessorJoin} {
 		var killer errgroup.Group
 		waitForPause := n.pauseSuccessor(point)

@@ -20,7 +20,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"strconv"
 	"time"
 
@@ -120,34 +119,6 @@ func (p *Peer) Receive(ctx context.Context, stage Stage) (message Message, _ err
 		return message, fmt.Errorf("the other process has reached stage %d, expected %d", message.Stage, stage)
 	}
 	return message, nil
-}
-
-// StartSuccessor runs program with this process's arguments, and gives it descriptors, which it closes.
-func StartSuccessor(program string, descriptors transport.Descriptors) (*Peer, *exec.Cmd, error) {
-	var files []*os.File
-	for _, descriptor := range descriptors {
-		file := os.NewFile(uintptr(descriptor), "connection")
-		defer file.Close()
-		files = append(files, file)
-	}
-	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	remote := os.NewFile(uintptr(sockets[1]), "handover")
-	defer remote.Close()
-	peer, err := newPeer(sockets[0])
-	if err != nil {
-		return nil, nil, err
-	}
-	command := &exec.Cmd{
-		Path: program, Args: os.Args, Env: append(os.Environ(), fmt.Sprint(successorVariable, "=", len(files))),
-		Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: append([]*os.File{remote}, files...),
-	}
-	if err := command.Start(); err != nil {
-		return nil, nil, errors.Join(err, peer.Close())
-	}
-	return peer, command, nil
 }
 
 // Predecessor is the old process and its connection.

@@ -91,35 +91,29 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 		_, err = successor.Receive(joinContext, handover.Joined)
 	}
 	if err != nil {
-		successor.kill()
+		successor.Kill()
 		return e.resumeAfterFailure(ctx, current, offer, leave, err)
 	}
 	finish := current.server.Dismiss()
-	e.config.HandOver(successor.process.Pid)
+	e.config.HandOver(successor.GetPID())
 	adoptionContext, cancel := context.WithTimeout(context.Background(), adoptionTimeout)
 	defer cancel()
 	if err = successor.Send(adoptionContext, handover.Message{Stage: handover.Committed, HasRaisedSizes: current.server.HasRaisedSizes()}); err == nil {
 		_, err = successor.Receive(adoptionContext, handover.Serving)
 	}
 	if err != nil {
-		successor.kill()
+		successor.Kill()
 		time.Sleep(orphanedLockDelay)
 	}
 	if err = errors.Join(err, leaveAfterHandover(leave), finish()); err != nil {
-		return nil, fmt.Errorf("hand the mount over to process %d: %w", successor.process.Pid, err)
+		return nil, fmt.Errorf("hand the mount over to process %d: %w", successor.GetPID(), err)
 	}
-	slog.Info("handed the mount over", "mount", e.config.MountPoint, "pid", successor.process.Pid)
+	slog.Info("handed the mount over", "mount", e.config.MountPoint, "pid", successor.GetPID())
 	return nil, nil
 }
 
-type successor struct {
-	*handover.Peer
-	process *os.Process
-	kill    func()
-}
-
 // startSuccessor returns once the new process is prepared and current is suspended. After an error, neither is.
-func (e *environment) startSuccessor(ctx context.Context, current *mount) (*successor, error) {
+func (e *environment) startSuccessor(ctx context.Context, current *mount) (*handover.Successor, error) {
 	if os.Getpid() == 1 {
 		return nil, errors.New("the node is PID 1, whose exit would end the new process; restart it instead")
 	}
@@ -127,14 +121,13 @@ func (e *environment) startSuccessor(ctx context.Context, current *mount) (*succ
 	if err != nil {
 		return nil, err
 	}
-	peer, command, err := handover.StartSuccessor(e.config.Program, descriptors)
+	successor, err := handover.StartSuccessor(e.config.Program, descriptors)
 	if err != nil {
 		return nil, fmt.Errorf("start %q: %w", e.config.Program, err)
 	}
-	started := &successor{peer, command.Process, func() { _, _ = command.Process.Kill(), command.Wait() }} // Its failure is known.
 	prepareContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
-	prepared, err := peer.Receive(prepareContext, handover.Prepared)
+	prepared, err := successor.Receive(prepareContext, handover.Prepared)
 	if err != nil {
 		err = fmt.Errorf("start %q: %w", e.config.Program, err)
 	} else if prepared.Volume != e.volume.UUID {
@@ -145,10 +138,10 @@ func (e *environment) startSuccessor(ctx context.Context, current *mount) (*succ
 		err = current.server.Suspend(suspendContext)
 	}
 	if err != nil {
-		started.kill()
-		return nil, errors.Join(err, peer.Close())
+		successor.Kill()
+		return nil, errors.Join(err, successor.Close())
 	}
-	return started, nil
+	return successor, nil
 }
 
 func leaveAfterHandover(leave func(context.Context) error) error {

@@ -26,7 +26,8 @@ func TestSuccessorIsAChildOfInitOnlyIfItsPredecessorIs(t *testing.T) {
 			require.NoError(t, err, "parent %s: %s", parent, output)
 		}
 		return
-	} else if expectedParent == "self" {
+	}
+	if expectedParent == "self" {
 		expectedParent = strconv.Itoa(os.Getpid())
 	}
 	program := t.TempDir() + "/program"

@@ -42,7 +42,8 @@ func (c *channel) open(memoryDescriptor int32) (err error) {
 		return err
 	}
 	root, isFound := c.caller.findStart(c.memory.arguments.rootDescriptor, c.server.mounts.device)
-	if _, isUsable := c.server.mounts.findMount(root.mountID); !isFound || !isUsable {
+	// Each call checks its mount again, whereas a refusal makes the library skip hundreds of calls.
+	if !isFound || !c.server.mounts.mayBeUsable(root.mountID) {
 		return errUnusableMount
 	}
 	c.root, c.starts = root, map[start]struct{}{}

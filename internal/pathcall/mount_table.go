@@ -29,12 +29,25 @@ type mountTable struct {
 
 // findMount reports false unless a walk in the mount stays in it, and sees the ids of the volume.
 func (t *mountTable) findMount(id uint64) (_ mountOptions, isUsable bool) {
+	options, isUsable := t.getMounts()[id]
+	return options, isUsable
+}
+
+// mayBeUsable is findMount, except that it reports true while the mounts are unknown.
+func (t *mountTable) mayBeUsable(id uint64) bool {
+	mounts := t.getMounts()
+	_, isUsable := mounts[id]
+	return isUsable || mounts == nil
+}
+
+// getMounts returns an immutable map, or nil after an error or a concurrent change of the namespace.
+func (t *mountTable) getMounts() map[uint64]mountOptions {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.file == nil {
 		descriptor, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return mountOptions{}, false
+			return nil
 		}
 		t.file, t.descriptor = os.NewFile(uintptr(descriptor), "mountinfo"), int32(descriptor)
 	}
@@ -44,8 +57,7 @@ func (t *mountTable) findMount(id uint64) (_ mountOptions, isUsable bool) {
 			t.mounts = nil
 		}
 	}
-	options, isUsable := t.mounts[id]
-	return options, isUsable
+	return t.mounts
 }
 
 // takeChange reports whether the namespace may have changed since the previous call.

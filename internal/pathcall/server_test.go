@@ -3,6 +3,7 @@ package pathcall
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -148,6 +149,22 @@ func TestAttachRefusesUnsafeMemory(t *testing.T) {
 	}
 	require.True(t, c.tryAttach())
 	require.ErrorIs(t, unix.Fallocate(c.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, channelBytes), unix.EPERM)
+}
+
+func TestConcurrentMountDeclinesCallsButNoAttach(t *testing.T) {
+	c := newClient(t, unix.F_SEAL_SHRINK)
+	setDescriptor := func(descriptor int32) {
+		c.server.mounts.mutex.Lock()
+		defer c.server.mounts.mutex.Unlock()
+		c.server.mounts.descriptor = descriptor
+	}
+	descriptor := c.server.mounts.descriptor
+	setDescriptor(math.MaxInt32) // Each poll of a closed descriptor reports an event.
+	require.True(t, c.tryAttach())
+	c.writeStat(c.root, -1, "name")
+	require.EqualValues(t, resultDeclined, c.submitCall())
+	setDescriptor(descriptor)
+	require.Zero(t, c.submitCall())
 }
 
 func TestCallsNeedAnOpenStartAndValidArguments(t *testing.T) {

@@ -25,8 +25,32 @@ The first read of each published file qualifies, so a commit in the request woul
 | Over 24 h old | At most 0.5 s | Recalled, or a file that is always locked would look unused. This happens once a day for each file |
 | Newer, but not after the last change | 30 s, and again every 30 s | Never recalled, so a new reference that 48 nodes map keeps its pages |
 
-A file that is removed within the delay costs one read and no commit. Others cost one read and one commit of two keys, in batches of up to 256. A benchmark whose retention is under 30 s hides most of that.
+A file that is removed within the delay costs one read and no commit. Others cost one read and one commit of two keys; see [the cost](#cost). A benchmark whose retention is under 30 s hides most of that.
 The update never publishes the node's own buffer: no kernel lock excludes a running write, so the buffer could hold a part of one.
+
+## Cost
+
+On [48 machines](../where-the-time-goes.md) the updates doubled the leader's queries. The node had forgotten each inode by then, so it also asked for a directory's two time keys.
+
+Two mounts on four loaded cores published 600 files/s without deletes for 12 s, with commits of about 9 ms and a delay of 3 s in place of 30. Three alternating runs:
+
+| | Queries of one node | Writer p99, ms | CPU ticks of the busiest replica |
+|---|---|---|---|
+| Before | 19,038; 18,816; 17,680 | 126; 180; 140 | 339; 362; 416 |
+| One query for each file, 112 in a read | 13,531; 13,441; 12,134 | 132; 152; 137 | 371; 383; 392 |
+| And a lane of their own | 13,364; 12,294; 13,649 | 125; 138; 134 | 357; 360; 378 |
+
+Only the queries differ beyond the noise. In virtual time, 1,000 files took 3,000 queries and now take 1,000, and a removed file no longer enters the inode table.
+The lane is for a case that this load lacks: the store delays a whole transaction by up to 56 ms for one write of a leased key, and calls used to share those transactions.
+
+A file that still exists costs two key writes, which is a quarter more for the main job, because an entry's copy must have the revision of its inode.
+
+| Not built | Reason |
+|---|---|
+| One operation for many inodes | It would save an estimated 15% of the bytes and no write. One locked file would fail all, and it would be a second way to write a record |
+| Keep the record of the read, and skip the query | A removed file would then cost a failed commit, which is logged |
+| Wait for up to 10 minutes while the leader paces its clients | It takes the writes out of a short peak, but gives up the documented 30 s, and a long peak pays anyway |
+| Ignore a read within a minute of the last change | It would be free for the main job, and harmless to a purge. But an atime after the mtime would no longer show that a file was read |
 
 ## Races
 

@@ -66,6 +66,25 @@ Loopback is never paced, so that is the gain without the cost of the packets. If
 The proxy does not charge for acknowledgements, so no gain in latency was measured. The dialing replica checks the other's member ID and epoch as it does for an accepted connection.
 A rolling upgrade from 0.5.0 passed, with each version leading the other.
 
+## Packets from a node
+
+A paced node's read and commit already share a packet. But their responses arrive apart, and `tcp_cleanup_rbuf` acknowledges at once when a read empties the socket after two short segments.
+While the leader asks for an interval, the node now peeks at its input and leaves the last byte in the socket, so that the acknowledgement goes with the next request.
+That had been rejected for fear of a 40 ms wait under a small congestion window. The next request, or else the leader's loss probe, comes sooner.
+
+Two mounts on four loaded cores, behind a TUN device that delays each packet by 1.3 ms, with a forced interval. Alternating runs, without and then with the change:
+
+| Load | Packets/s from a node | Of which without data | Writer p50, ms | Retransmissions in a run |
+|---|---|---|---|---|
+| 6.5 ms, 400 files/s, BBR | 320, 213; 319, 214; 331, 207 | 133, 12; 130, 10; 132, 11 | 30.2, 31.1; 30.8, 31.5; 33.8, 33.5 | 2, 13; 0, 13; 1, 10 |
+| 16 ms, 60 files/s | 187, 125 | 64, 8 | 49.2, 50.2 | 1, 24 |
+| 6.5 ms, 300 files/s, CUBIC, an MTU of 1,500 and 1% loss | 435, 334 | 121, 25 | 36.1, 39.4 | 233, 262 |
+
+This link does not charge for packets, so the table has the cost and not the gain, which is a shorter interval. The further retransmissions are loss probes.
+The first version stalled a TLS connection after a large response. With a nearly closed window, epoll reports the kept byte, and TLS took the wrapped `EAGAIN` of the next peek for a permanent error.
+
+S2 would shrink a node's requests from 2 KB for each file to 0.8. That was not built: it needs a new version of the frames, and saves packets only with a small MTU.
+
 ## On 48 machines
 
 Commit 299af43d, one run of each load, with 45 of 48 reports and without the nodes' metrics. It also has other changes than these. The leader handed over twice, in 6 and 27 ms.
@@ -85,5 +104,4 @@ So part of their cost is in the network or the hosts, where no order of replies 
 | Send the next entry while the leader still writes the last one, five times in a round trip (commit 05c54094) | With log writes of 2.1 ms on all replicas, the entry's wait fell from 1.77 to 0.93 ms and replication rose from 6.80 to 7.40: a write took 8.17 and 8.27, with 1.8 times the entries. Two more pairs were disturbed. It could gain only where the leader's disk is the slowest |
 | Concurrent log writes on a follower | Not built. Two synced writes to these disks take 1.6 times as long as one, and recovery could no longer tell a torn write from damage |
 | No wait for any commit under a directory's lock | Not built. [With one waiter in place of two](../pacing.md#the-network-has-a-knee) it cost 17% more commits and gained nothing |
-| Suppress a node's acknowledgements by leaving a byte unread | Not built. They are a sixth of the leader's client packets, but a small congestion window would then wait 40 ms |
 | A follower confirms the commit to the node, which saves one of four hops | Not built. The leader would have to hold every read until it has applied all that a client may know, and nodes compare revisions across clients. It is the only large gain left in the protocol: at most half a round trip |

@@ -18,7 +18,7 @@ Distributions backport single features: Debian's 6.1 has two of 6.5 and 6.10, an
 | `FUSE_HANDLE_KILLPRIV_V2` | 5.11 | Yes | Yes | Yes | INIT | No mount: a write could leave a setuid bit |
 | `FUSE_SETXATTR_EXT` | 5.13 | Yes | Yes | Yes | INIT | No mount: an ACL could leave a setgid bit |
 | `FOPEN_NOFLUSH` | 5.16 | Yes | No | Yes | None | The probes that need it look for dirty pages, which such a kernel cannot have |
-| The group's exit status in `/proc/PID/stat` | 5.17 | Yes | No | ? | None | Without a quorum, a caller that is killed within `close` stays until that returns |
+| The group's exit status in `/proc/PID/stat` | 5.17 | Yes | No | ? | None | Without a quorum or a disk, a caller that is killed within `close` stays until that returns |
 | `FUSE_TMPFILE` | 6.1 | Yes | No | No | None | The kernel gives `EOPNOTSUPP`, on which `tmpfile(3)` and Python use a name |
 | `FUSE_CREATE_SUPP_GROUP` | 6.3 | No | No | Yes | INIT | The groups come from `/proc` alone |
 | `FUSE_HAS_EXPIRE_ONLY` | 6.5 | Yes | No | Yes | INIT | No name is cached |
@@ -26,7 +26,7 @@ Distributions backport single features: Debian's 6.1 has two of 6.5 and 6.10, an
 | `cachestat` | 6.5 | No | No | Yes | A call without a descriptor | Each change writes the stores to mappings back, to give them their time |
 | `FUSE_DIRECT_IO_ALLOW_MMAP` | 6.6 | No | No | No | INIT | The kernel gives `ENODEV` for `MAP_SHARED` |
 | `RWF_NOAPPEND` | 6.9 | No | No | No | None | The kernel gives `EOPNOTSUPP` |
-| Queue entries of io_uring that another process can read | 6.10 | Yes | No | ? | The read | `EOPNOTSUPP` before any effect, for each transfer that the node [must identify](identified-callers.md) |
+| Queue entries of io_uring that another process can read | 6.10 | Yes | No | ? | The read | `EOPNOTSUPP` before any effect, for each transfer that the node [must identify](identified-callers.md): all writes, and on 5.15 also reads with `O_DIRECT` at least |
 | `PROCMAP_QUERY` | 6.11 | No | No | No | The ioctl | The text of `maps` |
 | Writeback without copies | 6.16 | No | No | No | INIT's minor version | [Probes](../mapped-pages.md), if there are shared mappings |
 | `FUSE_SYNCFS` for `fuseblk` | 6.18 | No | No | No | The release | [A dirty page](syncfs.md), which works on all |
@@ -71,3 +71,33 @@ Both kernels ran in QEMU with `icount`: Debian's 6.1.0-61, and a small configura
 
 `TestRandomFaults` passed on both, with the bundled store, 3 mounts, an eighth of the usual rate and 60 s of faults: 6,684 operations and 22 faults on 6.1, and 6,470 and 21 on 5.15.
 Its reads through a mapping use `MAP_PRIVATE` there.
+
+The tests of `posix`, `fieldcases` and `promises`, about 390, ran from the cheapest on, for an hour on four cores. Most tests of shared mappings were left out.
+
+| Outcome | 6.1 | 5.15 |
+|---|---|---|
+| Passed | 216 | 118 |
+| Skipped | 9 | 3 |
+| Needs a shared mapping | 23 | 10 |
+| Needs io_uring, or `O_TMPFILE` | | 6, and 3 |
+| Expects a known issue of `sendfile` that this kernel lacks | 3 | 1 |
+| Expected one line in the mount table; now takes the last | 1 | 1 |
+| Needs fanotify's permission events, which this build lacks | | 1 |
+| Open, see below | 1 | 2 |
+
+- `TestExitWaitsForTheDiskUnlessItsJobIsKilled` hangs on 5.15. That fits the missing exit status above: the node cannot tell a kill from another thread's `exit(0)`, so it waits.
+  A pending `SIGKILL` in a process of one thread would prove a kill; that is not built.
+- `TestRemoteExchangeSwapsPathsInOneStep` once lost a mount below an exchanged directory on 5.15. The cause is unknown. That case then passed six times there, and 52 times on 7.3 with the features hidden.
+- `TestNodeThatDescendsFromAHolderSparesItself` failed in two of four runs on 6.1, because the node also killed a process named `leasefs`. That is probably its child that closes the probe's duplicate, whose
+  death only repeats the call. The node kept serving.
+
+The hook `hide-kernel-features` removes the flags of INIT from bit 32 on, and `MOVE_MOUNT_BENEATH`. With that forced on Linux 7.3, those suites ran whole, with `cli` and `applications`: of 485 tests, 362 passed,
+119 needed a shared mapping, three counted mounts, and one found [a bug of all kernels](../bugs/b36-stale-directory-mode.md#a-change-back-to-an-earlier-mode). `TestRandomFaults` passed at its full rate on both stores.
+Those runs added Go's build cache to the affected programs.
+
+## Guides
+
+Slurm 22.05.8 ran with two `slurmd` on two mounts: ten jobs each read the whole output of their `afterok` dependency from the other mount. A job whose node was killed still completed, because its script ignored
+the error; its successor then failed with `EIO`, and a rerun with the same `--output` cleared that.
+Samba 4.17.12 ran with the example's settings and `smbclient`: uploads, renames and 20 remote rewrites were coherent, and another node's `fcntl` lock gave `NT_STATUS_FILE_LOCK_CONFLICT`.
+Podman 4.3.1 refused to start a container on this machine's hybrid cgroups, so no runtime was tested.

@@ -54,6 +54,10 @@ This machine's kernel has no RBD driver, so the client runs in the guest. The cl
 | Each OSD has the entry when the fence returns | 5 of 5. With the barrier removed, 3 of 5, and after `ceph osd blocklist add` alone, 2 of 5 |
 | A node is paused before its disk write, and resumes after another has rewritten the file | `EIO`; no block of the image has the data; the node rejoins; `fsck --checksums` is clean |
 | `leasefs fence check` | Passes |
+| A crash, a restart and a reload, on a striped image | The old mapping is removed, and nothing stays reserved |
+| An OSD is marked down | The fence fails with a timeout, and succeeds once the OSD is up |
+
+The guest stage runs the first two, each in a guest of its own. On a loaded machine the first took 83 s with its boot. The others need `--ceph yes` and `-ceph`.
 
 A wrong guess: the first test only wrote to every object after the fence. That proves nothing about the barrier, because the first refusal gives the victim's client the new map, which its later requests pass on.
 

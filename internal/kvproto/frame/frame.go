@@ -44,6 +44,7 @@ const (
 	KindError Kind = iota
 	// KindTxn has etcd's TxnRequest or TxnResponse.
 	KindTxn
+	_ // Nodes of 0.4.0 send this kind for a read from a follower, and need codes.Unimplemented.
 	// KindLeaseRenewal and KindLeaseAge have the lease in the Argument of the request. The response has etcd's
 	// LeaseKeepAliveResponse or LeaseTimeToLiveResponse. A replica of 0.5 answers them with codes.Unimplemented.
 	KindLeaseRenewal

@@ -99,6 +99,9 @@ func TestCleanStopMarksCompleteFilesThatAreUnfinished(t *testing.T) {
 		startBufferedWriter(t, cluster.GetMount(0, name))
 	}
 	testfs.WriteFile(t, cluster.GetMount(1, "rewritten-remotely"), "complete")
+	writer := startBufferedWriter(t, cluster.GetMount(0, "continued"))
+	testfs.WriteFile(t, cluster.GetMount(1, "continued"), "complete")
+	writer.Require(newWriteCall([]byte("more")))
 	testfs.WriteFile(t, cluster.GetMount(0, "rewritten-locally"), "complete")
 	testfs.OpenInProcess(t, cluster.GetMount(1, "synced-remotely"), unix.O_RDONLY).Require(fsyncCall)
 	require.NoError(t, unix.Rename(cluster.GetMount(0, "temporary"), cluster.GetMount(0, "renamed")))
@@ -108,8 +111,15 @@ func TestCleanStopMarksCompleteFilesThatAreUnfinished(t *testing.T) {
 	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC)
 
 	cluster.GetNode(0).Terminate()
-	marked := slices.Collect(maps.Keys(listLossCauses(t, cluster)))
-	require.ElementsMatch(t, []string{"/rewritten-locally", "/synced-remotely", "/renamed", "/pid", "/lock"}, marked)
+	causes := listLossCauses(t, cluster)
+	// The truncation has removed the idle writer's entry, which its node restores once it reads the inode again.
+	if _, isMarked := causes["/rewritten-remotely"]; isMarked {
+		requireIncompleteContent(t, cluster.GetMount(1, "rewritten-remotely"), "complete", "complete")
+		delete(causes, "/rewritten-remotely")
+	} else {
+		testfs.RequireContent(t, cluster.GetMount(1, "rewritten-remotely"), "complete")
+	}
+	require.ElementsMatch(t, []string{"/continued", "/rewritten-locally", "/synced-remotely", "/renamed", "/pid", "/lock"}, slices.Collect(maps.Keys(causes)))
 	requireIncompleteContent(t, cluster.GetMount(1, "synced-remotely"), "buffered", "buffered")
 }
 

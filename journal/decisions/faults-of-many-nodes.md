@@ -53,7 +53,7 @@ The first timeout is now three times the latest slow answer, from 400 ms to 1.5 
 These are the first six changes together. By key class, the fifth removes most `read:=` requests, the second most bytes of `read:M`, and the third most lease ages beside renames.
 
 With 500 nodes both faults still exceeded the test's bound on bytes, because each heartbeat listed the silent members (221 of 382 KiB). While that list is long and unchanged, most heartbeats now only count it.
-That was not measured again. The simulated leader's longest queue fell from 172 to 6 ms, and the longest publication beside the double fault from 2.4 to 0.8 s.
+That took the silent quarter to 239 KiB, within the bound; the double fault was not measured again. The simulated leader's longest queue fell from 172 to 6 ms, and the longest publication beside the double fault from 2.4 to 0.8 s.
 
 ## Fencers that were fenced
 

@@ -10,7 +10,7 @@ The client sends `leasefs frames 1` and four CRLF, and the server repeats that. 
 |---|---|
 | 2 | Length of the payload |
 | 1 | Call id. The response has that of its request, and responses come in any order |
-| 1 | Kind. 1: a `TxnRequest` or `TxnResponse`. 2 and 3: the renewal or the age of the lease in the last field, answered by a `LeaseKeepAliveResponse` or `LeaseTimeToLiveResponse`. 0: an error, as a gRPC status code in one byte and its message |
+| 1 | Kind. 1: a `TxnRequest` or `TxnResponse`. 3 and 4: the renewal or the age of the lease in the last field, answered by a `LeaseKeepAliveResponse` or `LeaseTimeToLiveResponse`. 0: an error, as a gRPC status code in one byte and its message |
 | 1 | Bit 0: the message continues in a later frame, and the length is 65,535. Other bits: the [send interval](../../internal/store/doc.go) in units of 0.25 ms up to 64, and of 3 ms beyond |
 | 8 | In a response, the leader's member id, or 0 |
 

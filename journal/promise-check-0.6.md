@@ -1,4 +1,4 @@
-Status: a record of three independent, model-made checks of 0.6.0, up to 821d2db, dde8cfa and d5f3639e. Finds 9, 11, 13 to 15 and 17 were open when each was written.
+Status: a record of four independent, model-made checks of 0.6.0, up to 821d2db, dde8cfa, d5f3639e and e3519ff6. Finds 9, 11, 13 to 15 and 17 were open when each was written.
 
 # Checking the promises of 0.6.0
 
@@ -195,3 +195,87 @@ Each `EIO` reached a healthy node right after the fence of another, and its log 
 Separate machines, other kernels, reservations, power loss, upgrades, restores, containers and a full store remain untested. etcd and 48 mounts did not run on d5f3639e.
 This check also omitted eviction from a full read cache, striped NBD, read errors of the NBD server's disk, `umount -f`, traced callers, a killed watchdog, a node's death during a reload,
 and 12 of the matrix's 18 faults. P4 was again checked only through contents and checksums. Each fault ran only a few times.
+
+# Fourth check: exec, combined writes, slow stripes and large clusters
+
+A model that wrote none of the product's code made this check and classified its reports. It covers the changes from 37f71306 to e3519ff6.
+Up to four clusters shared four cores, at load averages of 100 to 490, so no latency here is a measurement. No run lost saved data, returned old content or accepted a partial file.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1 to P5, also on etcd and on NBD stripes of which one is slow | Histories, fault matrix | Held |
+| `exec` returns the mount's results, as fresh and with the same permissions | Matrix, comparison, `TestExecUnderRandomFaults` | Held |
+| A combined write is saved, visible and overwrites no other | Matrix with 3 and 16 nodes; simulation | Held |
+| A new timestamp is never older than one that the node has seen | Review | **Find 18** |
+| An append to a busy log appears once, and reaches the kernel of each reader | Matrix with 3 and 16 nodes | Held |
+| An output with a remaining descriptor is marked, and a closed one is not | Duplicates; the matrix's jobs | Held |
+| A kernel without the features of Linux 6.5 keeps the promises | Matrix, with the hook that hides them | Held |
+| Calls wait only as long as documented | Histories | **Find 17 remains** |
+
+## Fault matrix
+
+It has three new probes on each node. One changes sizes, owners, times, links, attributes, names and directories, and reads them through the C library.
+One overwrites and saves a slot of a file that all nodes share. One appends to a log with `fsync`, which a reader follows with `sendfile`.
+Each read must return a version between the last acknowledged and the last started one. The 22 shell idioms ran as a user, except with 16 nodes.
+As a control, a build that acknowledges offers without applying them gave 30 violations in a run without a fault. The self-test detected every corruption in each run.
+
+| Commit | Variant | Faults | Events |
+|---|---|---|---|
+| d883ab57 | NBD, `exec` | 4: a lost quorum, a partition, the deaths of a disk server and a node | 19,459 |
+| 1d8a21eb | NBD, `exec` | 6: slow, stalled and dead disk servers; a killed node and leader; a pause | 32,816 |
+| 1d8a21eb; e3519ff6 | `exec` | 6 each: a node's kill, pause, partition, stop, brief pauses and reload | 47,981; 52,840 |
+| 1d8a21eb | | 7: dead, paused, slow and restarted replicas; all nodes cut off; all daemons killed | 27,075 |
+| 1d8a21eb | etcd, `exec` | 5: a node's kill, pause and partition; a lost quorum; all daemons killed | 13,265 |
+| 1d8a21eb | `exec` | 3: a full volume twice, and a kill | 32,787 |
+| 1d8a21eb; e3519ff6 | 16 nodes | 3 each: a killed node and leader, and a pause | 23,640; 14,884 |
+| a1f1c2db | Hidden kernel features, `exec` | 5: two kills, a pause, a stop and a reload | 18,478 |
+
+None has a violation. Two more runs gave no verdict through errors of the script: it waited for a marked output, and two clusters drew the same ports.
+
+## Histories
+
+All have three nodes and overlapping faults. On NBD, one of three servers is always stopped for about 60 ms in each 100, and their connections are reset.
+The checker again had to learn of killed lock holders and marked files; a first run without that is not counted. Its self-test detected all 20 corruptions for seed 33.
+
+| Commit | Seed | Variant | Faults | Calls | Reports |
+|---|---|---|---|---|---|
+| d883ab57 | 32 | NBD | 11 | 121,395 | 11 `EIO` |
+| f2e016d6 | 33 | etcd | 10 | 136,042 | 197 slow calls |
+| f2ccfbc1 | 130 | | 13 | 69,375 | 1 `EIO` |
+| f2ccfbc1 | 132 | NBD | 8 | 60,967 | 4 slow moves of directories |
+| a1f1c2db | 141 | etcd | 14 | 68,663 | 2 `EIO`; 88 slow calls |
+
+Nine of those `EIO` on healthy nodes were traced. In each, a failed node had that file open for writing, so they are documented. The other five are reads in the final audit of the same workload as two of the nine.
+The checker now permits such errors. For a file that several nodes use, it requires only that one of those has failed.
+
+## Other runs
+
+- **Duplicates.** A process closes one descriptor of an output while another remains, and its node is paused as soon as all such processes have done so. The 15 ways include high numbers, a second open,
+  and children with another session, user or namespace, each with a small and a large table. All 656 outputs were marked exactly if a descriptor remained. A build that ignores other processes failed 23 of 48.
+- **Comparison.** `ls`, `find`, `du`, `getfacl`, `stat`, `realpath`, `tar` and `rsync` ran with and without `exec`, as root and as a user, on a mount, a snapshot and a marked file, and beside a paused node.
+  Of 26 pairs, one differed, in the interleaving of two streams.
+- **`test/faults`,** with new seeds: exec (4100), etcd (4103), mixed calls (4200) and extended calls (4301) passed, with 115 faults and 85,607 operations.
+- **Simulation** at 726a354b: 500 ordinary seeds and 499 with overwrites passed, from 810000. One more was too concurrent to decide.
+
+## Finds
+
+| | Find | State |
+|---|---|---|
+| 17 | Despite the pause of renames, the longest slow call took 135 s on etcd and 116 s on the bundled store, and all that were looked at are renames. No result was wrong | Open as E33, which now says minutes. It needs no fault, and is no regression: in two simultaneous pairs of overloaded runs, the longest move of a directory took 38 and 36 s on 37f71306, and 25 and 30 s on f2ccfbc1 |
+| 18 | A combined write got only the clock of the node that applied it. With a clock that was 2 s ahead, an output was 1.6 s older than its input | Fixed in 0c7b405a, with the reproduction as its test |
+
+The review of exec's credentials and walks, the search at a close, the read leases' holders and queue time, shared rounds, delegated appends and the Ceph fence produced no other counterexample.
+
+## Changed tests
+
+The review read the diff of each changed or removed test up to 2b7e2a00, and ran no mutants of them. No fault test has a relaxed limit, timing, workload or seed.
+The random faults no longer tolerate E55, and the three tests that `-short` now skips still run under `runtests`. These assert less than before:
+
+- `TestCleanStopMarksCompleteFilesThatAreUnfinished` accepts both outcomes for an idle writer's file that another node has rewritten. Both are safe, and a new case requires the mark once that writer continues.
+- `TestMountTableNamesTheDisk` no longer requires exactly one mount. Two helpers fall back to a private mapping after `ENODEV` on any kernel, and `MapFile` skips, which `runtests` rejects.
+- `TestUnsupportedKernelIsRefused` and two cases of the INIT test were removed with the refusal that they tested.
+
+## Not tested in the fourth check
+
+Separate machines, real older kernels, Ceph, reservations, power loss, upgrades, containers, disk errors on NBD and the soak test did not run. Neither did a cluster of 64 members or more, or a paced one,
+so shared rounds, strict pacing and deferred acknowledgements were only read. P4 was checked through contents and checksums, except in `test/faults`. Each fault ran only a few times.

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -74,6 +75,9 @@ func (r *orderedRename) checkMoves(ctx context.Context, directories []uint64) er
 // both dentries after EINTR.
 func (r *orderedRename) commit(ctx context.Context, rename func() error) error {
 	if err := r.repeatWhilePending(ctx, pendingBroadcastTimeout, rename); !errors.Is(err, errPendingBroadcast) {
+		if r.isExclusive && errors.Is(err, vfs.ErrStalled) {
+			r.delayRetry() // The stall uses the kernel's only retry, and the lock's holder may be another such rename.
+		}
 		return err
 	}
 	outcome, control := make(chan error, 1), r.newCallControl(ctx, r.header)

@@ -166,6 +166,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Fencing: rare cases and test runs](details/fencing-cases.md)
 - [Thresholds and special cases of the mechanisms](details/mechanisms.md)
 - [Operations: rare cases and durations](details/operations.md)
+- [Each change of 0.6.0](details/release-0.6.0.md)
 - [Each change of 0.5.0](details/release-0.5.0.md)
 - [Each fix of earlier releases](details/releases.md)
 - [Removed tests and their replacements](details/removed-tests.md)

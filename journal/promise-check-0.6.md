@@ -272,7 +272,7 @@ The review read the diff of each changed or removed test up to 2b7e2a00, and ran
 The random faults no longer tolerate E55, and the three tests that `-short` now skips still run under `runtests`. These assert less than before:
 
 - `TestCleanStopMarksCompleteFilesThatAreUnfinished` accepts both outcomes for an idle writer's file that another node has rewritten. Both are safe, and a new case requires the mark once that writer continues.
-- `TestMountTableNamesTheDisk` no longer requires exactly one mount. Two helpers fall back to a private mapping after `ENODEV` on any kernel, and `MapFile` skips, which `runtests` rejects.
+- `TestMountTableNamesTheDisk` no longer requires exactly one mount. Two test functions fall back to a private mapping after `ENODEV` on any kernel, and `MapFile` skips, which `runtests` rejects.
 - `TestUnsupportedKernelIsRefused` and two cases of the INIT test were removed with the refusal that they tested.
 
 ## Not tested in the fourth check

@@ -30,10 +30,10 @@ Two paced mounts, saturated, one run each:
 
 | | Files/s | Writer p99, ms | CPU ticks of a node |
 |---|---|---|---|
-| Today's path | 650 | 326 | 925 |
+| The existing path | 650 | 326 | 925 |
 | UNLINK gets `ESTALE`, and the retry's permission check of the parent commits | 994 | 95 | 1,279 |
 | Each unlink's lookup of its parent gets a private node id | 906 | 116 | 1,737 |
-| Today's path with `--skew 0`, as a bound | 1,058 | 89 | 1,087 |
+| The existing path with `--skew 0`, as a bound | 1,058 | 89 | 1,087 |
 
 ### The retry
 
@@ -50,7 +50,7 @@ After that permission check, `do_unlinkat` in `fs/namei.c` can still fail, or go
 | A signal or kill | None, because the kernel waits for a request that the node has read | |
 
 Eight threads removed 320 files, while another toggled a read-only bind mount or the parent's mode. With the prototype, 8 of 19 calls that got `EROFS` had removed their file, and so had 8 of 221 that got `EACCES`.
-Today's path removed none in 184 failed calls. Setting the result with `ptrace` would cover every row, but lose the `IN_DELETE` of such a call, and trace every contended unlink.
+The existing path removed none in 184 failed calls. Setting the result with `ptrace` would cover every row, but lose the `IN_DELETE` of such a call, and trace every contended unlink.
 
 Committing the unlinks of the lock's waiters with the holder's has the same faults, except the first. Without a first pass, the kernel has not checked them at all.
 

@@ -86,3 +86,14 @@ After a rename or a failed removal of a file whose write is waiting, `/proc/PID/
 
 As on ext4, an orphan of a [killed lock holder](../../docs/consistency.md#lost-locks) continues unless it shares the locked open file.
 As on ext4, a write that a reserve refuses reports `ENOSPC` only itself, unless the file is an [output or a new file](../../docs/consistency.md#lost-writes). Also as there, a loss that nobody has seen fails one `fsync` through any writable descriptor, except after a crash. A fence is a crash for the holder of an `fcntl` lock, whom it kills.
+
+## Rare calls
+
+- **A killed caller.** If the kernel only queues a fatal signal behind a `close`, as it does `SIGABRT`, the node repeats it with `tgkill` for a thread that can deliver it.
+- **A file with pages that is open or mapped with `O_RDWR`.** While it exists, and for up to 0.1 s longer, the node keeps a detached clone of its mount, so that a plain `umount` ends the connection only after the kernel has reported the file's release. If the mount has left its mount point, as after `umount -l`, the node takes that reference through the program that loads a page or calls `fsync`.
+- **Unlocks.** Callers outside the node's PID namespace are indistinguishable, so the loss of one fails one unlock of each `flock` or OFD lock of any of them.
+- **inotify.** A watch on a file with several names gets no `IN_ATTRIB` when one is removed. If a removal has waited for another node, its `IN_DELETE_SELF` can follow the call, and a node in a user namespace sends none.
+- **Mappings.** A prefetch, as by `POSIX_FADV_WILLNEED`, can delay access to its pages by two timer ticks.
+- **Times.** Times that a writer sets after unpublished writes are published with those, and so is the ctime of an `fchmod` that leaves the mode of its empty file as it is.
+- **An inherited lock.** As on ext4, the unlock of a `flock` that a process has only inherited does not report its lost writes.
+- **Directory times.** Concurrent attempts to change a directory on one node can increase its mtime and ctime even if all fail.

@@ -66,7 +66,28 @@ The update also missed a broadcast that had listed the members before the join, 
 | `TestRenameWaitsForTheKernelOfASlowSuccessor`, `TestSuccessorAnswersForItsPredecessorDuringTheRefresh`, `TestQueuePositionOfARetiredIncarnationBlocksNoJoin` | The two faults above. Each fails without its fix |
 | `TestReloadOfAnNBDNodeFencesNobody`, `TestNBDNodeConnectsAgainAfterAFailedReload` | Both outcomes with NBD |
 
-In these tests both processes run the same program. None covers a node's death during its own reload, SCSI or NVMe reservations, or a reload through systemd.
+With `-previous-release`, each of the tests with a mount starts from an older program; they pass from 37f71306. `test/guest/package-test` reloads through `dpkg` and systemd, and has found that
+[a later stop killed the node](../bugs/stop-kills-a-reloaded-node.md). None covers a node's death during its own reload, SCSI or NVMe reservations, or the RPM's scriptlet.
+
+## Upgrades under jobs
+
+`fault_matrix.py` ran on 4 nodes and 3 replicas with 41 further jobs: private and shared SQLite databases, samtools, Snakemake, shells with open outputs, mappings, lock holders with remote checks,
+programs under `exec`, and saved overwrites of one file. All shared four cores of a machine with a load average of 70 to 330. Each row is one run. In none did a job fail, a file get a mark, or the history have a violation.
+
+| Upgrade | Operations | Slowest call, s |
+|---|---|---|
+| From 37f71306 to a3ad9624, nodes first | 14,211 | 2.0, and 4.4 for a contended `flock` |
+| The same, replicas first | 13,557 | 1.0, and 1.5 |
+| The replicas from 0.5.0, under nodes of 0.5.0 | 10,038 | 0.4, and 0.9 |
+| One version: all nodes at once, nine times, six of them beside a replica's restart | 5,636 | 11.2, and 17.6; before the first reload 3.1 and 4.4 |
+
+Another run of the last kind, from 37f71306 at a load average of 450, did not reach its checks: four jobs had not ended 90 s later. In the repetition the last four were SQLite writers with a backlog of input.
+Its history had no error, but two of its 36 reloads timed out in the release of cache locks, and left the old process serving. That wait was not traced. So reload one node at a time.
+
+The changes since 37f71306 need no gate. An older node applies no offered write, which then reaches the head of the queue itself. It cannot decode the end of a shared round with stalled members, and leads its own.
+An older replica reports groups in place of members, and refuses the frames for leases, which then use gRPC. The shared rounds were only read, because they need 64 members.
+
+A volume, store directory, snapshot and backup of 0.5.0, and of 37f71306, each opened with the same names, attributes and content.
 
 ## After a crash
 

@@ -37,7 +37,26 @@ The slowest conflicting call of `fault_matrix.py` on 4 nodes with the file fence
 A silence is confirmed after 3.3 s, and ending the lease then was built first: a takeover took 2.7 to 3.7 s in the simulated store. But a cut of 3 s was then enough for a fence, which still
 [fails each job that makes a call](reclaim-after-a-fence.md#results). So a lease ends that early only if the process is known to have ended, or is replaced on its host. `takeoverAge` is the choice.
 
-The stall that has been reported 10 s after a leader's death at peak did not show in one run, but the busy machine reached only 137 files/s. It is unexplained.
+At a3ad9624, on a loaded machine, it took 3.4 and 3.3 s after a kill, and 5.2 s in a freeze. The aim of 3 s is missed: the first is 1 s of age, a poll and the 2.1 s of validity, and the second is `takeoverAge`.
+
+The stall that has been reported 10 s after a leader's death [follows the restart of that replica](slow-machines.md#the-stall-10-s-after-a-leaders-death).
+
+## Real jobs
+
+These runs have [the jobs of the upgrades](reload.md#upgrades-under-jobs), once each.
+
+| Fault | Real jobs that failed | Pipeline jobs that failed | Fences |
+|---|---|---|---|
+| One of 3 nodes frozen for 30 s, and nobody needs its files | 0 of 19 | | 0 |
+| All nodes cut off for 60 s | 0 of 41 | 0 of 22 | 0 |
+| The NBD server's writes stall for 45 s | 0 of 41 | 0 of 22 | 0 |
+| All disk writes fail for 5 s | 0 of 41 | 0 of 21 | 0 |
+| One node frozen for 30 s, and its files are needed | 10 of its 11, and 2 of the other 30 | 22 of its 22 | 1 |
+
+Only the last marked files, 32 of them. Of the two other jobs, one got the frozen node's lock, and the `fsync` of the other reported that node's lost write. No consumer accepted a partial file.
+The script reported one unreadable name, which was the marked output of a failed call. So one needed file still fails a node's other jobs, until [the reclaim](reclaim-after-a-fence.md) is safe.
+
+The script's own disk faults no longer reach the NBD server, and two runs passed without any fault. The rows above used the hooks of a test build.
 
 ## What went wrong
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
@@ -106,8 +107,9 @@ func (s *search) inspectNewProcesses(findLock lockFinder) error {
 }
 
 // inspectProcess omits this process and the node. So their children, such as the watchdog, do not count as descendants of a holder.
+// It also omits the children of package childcall, one of which has each probe's duplicate until it has closed that.
 func (s *search) inspectProcess(process uint32, findLock lockFinder) error {
-	if s.isInspected[process] = true; int(process) == os.Getpid() || int(process) == s.sparedProcess {
+	if s.isInspected[process] = true; int(process) == os.Getpid() || int(process) == s.sparedProcess || childcall.ResolveThread(process) != process {
 		return nil
 	}
 	parent, err := procinfo.Host.ReadParent(process)

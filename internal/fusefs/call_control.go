@@ -68,6 +68,8 @@ type callControl struct {
 	watchdog *watchdog.Watchdog
 	thread   uint32
 	inode    uint64
+	// isLookup means that thread cannot leave its call before the reply, because the kernel sends no asynchronous LOOKUP.
+	isLookup bool
 	// isRequestPending reports false once the kernel may have ended the request without its handler's reply.
 	isRequestPending func() bool
 	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
@@ -79,7 +81,10 @@ type callControl struct {
 
 func (o *operations) newCallControl(ctx context.Context, header *fuse.InHeader) *callControl {
 	isPending := func() bool { return ctx.Err() == nil && !o.server.device.HasEnded() }
-	return &callControl{fs: o.fs, proc: o.server.proc, watchdog: o.server.watchdog, thread: header.Pid, inode: header.NodeId, isRequestPending: isPending}
+	return &callControl{
+		fs: o.fs, proc: o.server.proc, watchdog: o.server.watchdog, thread: header.Pid, inode: header.NodeId,
+		isLookup: header.Opcode == transport.OpLookup, isRequestPending: isPending,
+	}
 }
 
 // takeRestart reports whether the request repeats one whose TryRestartAfter has seen a successful outcome.
@@ -136,13 +141,16 @@ func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 	return err == nil
 }
 
-// readCall returns the call that waits for the request. A thread that keeps running has left it.
+// readCall returns the call that waits for the request. A thread that keeps running has left it, unless isLookup: the CPU time
+// of a thread in a virtual machine can include the time for which its virtual CPU was preempted.
 func (c *callControl) readCall() (call procinfo.Call, isKnown bool) {
-	if !c.isRequestPending() {
-		return procinfo.Call{}, false
+	for c.isRequestPending() {
+		call, state := c.proc.PollCall(context.Background(), c.thread, maxBlockingRunTime)
+		if state != procinfo.StillRunning || !c.isLookup {
+			return call, state == procinfo.BlockedInCall && c.isRequestPending()
+		}
 	}
-	call, state := c.proc.PollCall(context.Background(), c.thread, maxBlockingRunTime)
-	return call, state == procinfo.BlockedInCall && c.isRequestPending()
+	return procinfo.Call{}, false
 }
 
 func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) calltrace.Action {

@@ -78,6 +78,8 @@ programs under `exec`, and saved overwrites of one file. All shared four cores o
 |---|---|---|
 | From 37f71306 to a3ad9624, nodes first | 14,211 | 2.0, and 4.4 for a contended `flock` |
 | The same, replicas first | 13,557 | 1.0, and 1.5 |
+| From 37f71306 to 27b3d04d, which has the pacing, nodes first | 4,691 | 6.8, and 9.9; before the first reload 1.9 and 4.2 |
+| From 27b3d04d to itself | 9,702 | 3.7, and 5.1; before it 1.5 and 1.7 |
 | The replicas from 0.5.0, under nodes of 0.5.0 | 10,038 | 0.4, and 0.9 |
 | One version: all nodes at once, nine times, six of them beside a replica's restart | 5,636 | 11.2, and 17.6; before the first reload 3.1 and 4.4 |
 

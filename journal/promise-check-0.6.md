@@ -234,7 +234,7 @@ None has a violation. Two more runs gave no verdict through errors of the script
 
 ## Histories
 
-All have three nodes and overlapping faults. On NBD, one of three servers is always stopped for about 60 ms in each 100, and their connections are reset.
+All have three nodes and overlapping faults. On NBD, one of three servers is always stopped for about 60 ms in each 100, and seed 132 also resets their connections.
 The checker again had to learn of killed lock holders and marked files; a first run without that is not counted. Its self-test detected all 20 corruptions for seed 33.
 
 | Commit | Seed | Variant | Faults | Calls | Reports |

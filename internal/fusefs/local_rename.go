@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,6 +19,7 @@ import (
 // A LOOKUP that overlaps the RENAME is such a revalidation, because the rename holds the parent's lock. It gets the old
 // result. That is linearizable, because a barrier delays each walk that starts after the commit. A later LOOKUP gets it only
 // if the caller's kernel stack shows a revalidation. For any dentry but the moved one, the node id then does not match.
+// Once another file has the name, the LOOKUP can revalidate either dentry. So the rename is added to moveLog, which restarts that call.
 
 const (
 	// renameBarrierTime limits the delay of other walks if the rename waits for another node.
@@ -33,6 +35,8 @@ type localRename struct {
 	coveredUntil atomic.Int64
 	// isSuperseded means that a later rename through this mount has used the name. The kernel can move a dentry that nodeid takes for unhashed.
 	isSuperseded atomic.Bool
+	// logging adds the rename to moveLog.
+	logging sync.Once
 	// These are set before finished is closed. version is that of node after the rename.
 	version                            uint64
 	hasMovedInode, hasOutlastedBarrier bool
@@ -85,6 +89,9 @@ func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, de
 	if r == nil || r.inode == foundInode {
 		return false, nil
 	} else if int64(startTime) >= r.coveredUntil.Load() && (foundInode != 0 || !o.isLateRevalidation(ctx, thread, r)) {
+		if foundInode != 0 && wait.IsClosed(r.finished) && r.hasMovedInode {
+			r.logging.Do(func() { o.moveLog.startMove(dentry.Parent, r.inode)() })
+		}
 		return false, nil
 	} else if err := waitForChannel(ctx, r.finished); err != nil || !r.hasMovedInode {
 		return err != nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -11,11 +12,15 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if delay := hook.GetDuration(hook.LookupDelay); delay > 0 {
+		time.Sleep(delay)
+	}
 	startTime, dentry := wait.GetMonotonicTime(), nodeid.Entry{Parent: header.NodeId, Name: name}
 	o.dentryRepairs.noteLookup(header.Pid)
 	if err := o.retries.WaitForLocks(interruption(cancel), header.Pid); err != nil {

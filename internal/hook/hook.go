@@ -41,10 +41,11 @@ const (
 	BeforeInodeLockProbe  Name = "before-inode-lock-probe"
 )
 
-// Faults. DiskDelay and ClockOffset hold a duration such as "50ms" or "-1h".
+// Faults. DiskDelay, LookupDelay and ClockOffset hold a duration such as "50ms" or "-1h".
 const (
 	DiskWriteError Name = "disk-write-error"
 	DiskDelay      Name = "disk-delay"
+	LookupDelay    Name = "lookup-delay"
 	ClockOffset    Name = "clock-offset"
 )
 

@@ -83,17 +83,31 @@ The tests of `posix`, `fieldcases` and `promises`, about 390, ran from the cheap
 | Expects a known issue of `sendfile` that this kernel lacks | 3 | 1 |
 | Expected one line in the mount table; now takes the last | 1 | 1 |
 | Needs fanotify's permission events, which this build lacks | | 1 |
-| Open, see below | 1 | 2 |
+| See below | 1 | 2 |
 
 - `TestExitWaitsForTheDiskUnlessItsJobIsKilled` hangs on 5.15. That fits the missing exit status above: the node cannot tell a kill from another thread's `exit(0)`, so it waits.
   A pending `SIGKILL` in a process of one thread would prove a kill; that is not built.
-- `TestRemoteExchangeSwapsPathsInOneStep` once lost a mount below an exchanged directory on 5.15. The cause is unknown. That case then passed six times there, and 52 times on 7.3 with the features hidden.
-- `TestNodeThatDescendsFromAHolderSparesItself` failed in two of four runs on 6.1, because the node also killed a process named `leasefs`. That is probably its child that closes the probe's duplicate, whose
-  death only repeats the call. The node kept serving.
+- `TestRemoteExchangeSwapsPathsInOneStep` once lost a mount below an exchanged directory on 5.15. That case then passed six times there, and 52 times on 7.3 with the features hidden. See [below](#a-late-revalidation-after-a-local-rename).
+- `TestNodeThatDescendsFromAHolderSparesItself` failed in two of four runs on 6.1, because the node also killed a process named `leasefs`. The child that closes a probe's duplicate has the locked description until
+  it runs, so the next listing can take it for a holder, on any kernel. Its death only repeats the close. The search now omits those children, and the test passed six of six runs on 6.1.
 
 The hook `hide-kernel-features` removes the flags of INIT from bit 32 on, and `MOVE_MOUNT_BENEATH`. With that forced on Linux 7.3, those suites ran whole, with `cli` and `applications`: of 485 tests, 362 passed,
 119 needed a shared mapping, three counted mounts, and one found [a bug of all kernels](../bugs/b36-stale-directory-mode.md#a-change-back-to-an-earlier-mode). `TestRandomFaults` passed at its full rate on both stores.
 Those runs added Go's build cache to the affected programs.
+
+## A late revalidation after a local rename
+
+The lost mount was not reproduced on 5.15 itself, whose `fuse_dentry_revalidate` and `fuse_rename_common` do keep the dentries on the paths that the node uses. Reading the node's code gave two candidates.
+
+| Candidate | Evidence | Change |
+|---|---|---|
+| The node took a caller that had not blocked after 20 ms of CPU time to have left its call, and so did not restart its LOOKUP | None: the limit was never reached in five runs on 6.1 | A LOOKUP is synchronous, so the node now waits while it is pending |
+| The handler of a revalidation starts after a local exchange, or after a rename and a `mkdir` of the old name, and returns the name's new directory | With a delayed handler, the moved dentry was unhashed at the first attempt on 6.1 and 6.12, but not on 7.3. That explains the 52 passes | The first such LOOKUP adds the rename to the log of moves, which restarts the call |
+
+Logging every local rename was not built: it would restart a lookup of each thread in the parent after each task's rename.
+`TestLateRevalidationOfAReusedNameKeepsMounts` fails without the change only on those kernels, so CI runs it on 6.1.
+
+The code shows three remaining cases, none of them tested: a caller that cannot be restarted, a handler that starts over 5 s after the rename, and one that finds no file after a rename that took over 200 ms or whose name was renamed again.
 
 ## Guides
 

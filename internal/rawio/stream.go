@@ -37,7 +37,6 @@ type Stream struct {
 	// These belong to the event loop. isReadable allows one read for each event.
 	input      []byte
 	isReadable bool
-	deferral   ackDeferral
 
 	mutex   sync.Mutex
 	drained sync.Cond
@@ -127,7 +126,7 @@ func (s *Stream) readSocket(buffer []byte) (int, error) {
 		return 0, syscall.EAGAIN
 	}
 	s.isReadable = false
-	length, err := s.deferral.receive(s.descriptor, buffer)
+	length, err := transferSocket(s.descriptor, syscall.SYS_RECVFROM, "read", buffer)
 	if err == nil && length == 0 {
 		return 0, io.EOF
 	}

@@ -68,6 +68,9 @@ A rolling upgrade from 0.5.0 passed, with each version leading the other.
 
 ## Packets from a node
 
+**Removed after a run on 48 machines; ccdd216b has the code.** The leader received 11,500 packets/s in place of 16,000, but sent as many as before, and its interval stayed at 5 ms. The rate showed no gain.
+Those were different VMs, one run each. A change in how every reply is read, which tests on loopback never reach, needs a measured gain.
+
 A paced node's read and commit already share a packet. But their responses arrive apart, and `tcp_cleanup_rbuf` acknowledges at once when a read empties the socket after two short segments.
 While the leader asks for an interval, the node now peeks at its input and leaves the last byte in the socket, so that the acknowledgement goes with the next request.
 That had been rejected for fear of a 40 ms wait under a small congestion window. The next request, or else the leader's loss probe, comes sooner.

@@ -157,7 +157,6 @@ func (c *clientConnection) expireCalls() {
 func (c *clientConnection) Receive(input []byte) (int, error) { return c.decoder.Decode(input) }
 
 func (c *clientConnection) deliverResponse(callID uint8, response Message) error {
-	c.stream.SetAckDeferral(response.SendInterval > 0) // Each acknowledgement is a further packet at the leader.
 	if len(response.Payload) <= MaxPayloadBytes {
 		response.Payload = slices.Clone(response.Payload)
 	}

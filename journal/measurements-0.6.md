@@ -80,3 +80,35 @@ Two runs at d5f3639e used `-rate 4 -probe-interval 2s`. The first had not ended 
 In the second, on a host that withheld 15% of the CPU time, the nodes started in 21 s, and the generator reached 1,493 of 2,000 files/s.
 The longest probe took 0.17 s without a fault, 2.0 s after the leader's death and 4.1 s after that of 125 nodes, with no error or false fence.
 **The last phase, which kills both, had not ended after 160 s,** and 7,000 threads were runnable. No profile was taken, so the cause is unknown (E61).
+
+At a1f1c2db, with the same flags and 1% steal time, the nodes started in 8.8 s and published the offered 2,000 files/s with a writer p99 of 2.8 s. One run, with no error or false fence:
+
+| Killed | Longest publication, s | Longest append and read, s |
+|---|---|---|
+| Nothing | 0.06 | 0.07 |
+| The leader | 2.1 | 2.2 |
+| 125 nodes | 0.11 | 0.14 |
+| Both | 0.87 | 4.3 |
+
+Before [the watchdog's fix](decisions/faults-of-many-nodes.md), 9b6d6dbe had collapsed on a slower VM after the leader's death alone, with 10,000 runnable threads.
+
+## The last comparisons
+
+Each alternates a commit with b0b4955 three times. The manual's rows for `bench publish` on one machine are of 134081d5, its other rows there of 0c7b405a, and those for 48 machines of 56c44ceb.
+The first run of 0c7b405a lost 2.2 cores to steal time, and the second of b0b4955 1.4. Rows that the manual omits:
+
+| Load | 0c7b405a | b0b4955 |
+|---|---|---|
+| `bench append`, records/s | 3,672; 10,618; 11,036 | 10,244; 5,181; 10,553 |
+| `bench flock`, updates/s | 186; 221; 257 | 185; 179; 206 |
+| `bench rewrite`, rewrites/s | 10; 24; 24 | 21; 13; 19 |
+| `du`, s | 0.24; 0.20; 0.22, and under `exec` 0.11; 0.08; 0.09 | 0.20; 0.18; 0.19 |
+| `tar -c`, s | 1.04; 0.96; 0.77, and under `exec` 0.89; 0.74; 0.72 | 0.76; 0.76; 0.70 |
+| `cp -a`, s | 11.2; 8.7; 8.1 | 8.1; 8.4; 7.5 |
+| `rm -rf`, s | 3.5; 3.3; 2.9 | 3.0; 3.1; 2.9 |
+| `cp` of 256 MiB, s | 1.7; 1.5; 1.4 | 1.2; 1.1; 1.2 |
+
+On 48 machines the leader's steal time decided much: 2, 13 and 15% in the saturated runs of 56c44ceb against 8, 29 and 16%, and at the peak 22, 8 and 11% against 1, 12 and 3%.
+At the peak 56c44ceb lost all three pairs, as d28181b0 had lost two. Its nodes used 23 to 26% of their CPU time against 20 to 21%, for fewer files. TLS on 2 GB/s of reads is a likely part of that, and was not measured alone.
+
+The README's test command took 283 s on two cores of a quiet machine at a1f1c2db, with an empty build cache and without cgo.

@@ -86,3 +86,58 @@ Half of the nodes had mounted after 11.9 s, 90% after 13.2 and the last after 17
 **Ten times the machines gave a tenth of the rate.** The nodes were 85% idle, and the disk servers 80%. All waited in the leader's network queue, at 37,000 packets/s in and 32,000 out.
 An idle node made 9.6 reads and 2 commits a second. Under load it made 40 reads for 2 files, of which only 5 were paced, and the send interval stayed at 15 ms.
 Slow replies then caused retries, up to 14 a second on each node. The loads overran their schedule, so the leader was killed during the wrong ones, and no node was killed.
+
+## 485 machines, at 726a354b
+
+This has [strict pacing](decisions/strict-pacing.md). The VMs were others, and each load ran once. Half of the nodes had mounted after 12.2 s, 90% after 18.8 and the last after 29.5.
+
+| Load | Files/s | Writer p50; p99, s | A commit; a store read, ms | Round trip between replicas, ms | Send interval, ms |
+|---|---|---|---|---|---|
+| 2,000 offered, 8 threads | 1,996 | 0.10; 0.27 | 13; 11 | 5.4 | 30 |
+| Saturated, 24 threads | 20,955 | 0.18; 1.0 | 32; 16 | 2.3 | 53 |
+
+Only the first row has the same load as before. The nodes were 69% idle at saturation, and their threads waited for the next interval, so more threads may give more.
+
+Faults at 2,000 files/s, with no wrong answer. Reads through a killed mount failed, as they must.
+
+| Killed | Longest write on the median node | Other effects |
+|---|---|---|
+| The leader | 1.5 s | |
+| 121 nodes | No more than without a fault, 0.4 s | |
+| Both | 4.5 s; nothing completed for 4 s | Three live nodes were fenced, and four restarted ones exited. A few writes took up to 25 s (E61) |
+
+## 56c44ceb
+
+The job of the first table, on other VMs, so the two are no measure of a gain. One run, without an error or a wrong answer.
+
+| Phase | Limit | Half | 90% | Last | Long tail | Nodes until 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Populate | | 290 s | 301 s | 318 s | 17 s | 10% computing and sending, 6% steal, 83% waiting for the leader | Slower machines: 29 and 28% steal against 3% |
+| Mount | | 2.6 s | 3.3 s | 7.1 s | 3.8 s | Too short to sample | A slower machine: 52% steal |
+| Publish | 8.3 s | 51 s | 76 s | 135 s | 59 s | leasefs 22%, the load 11%, sending 23%, steal 12%, idle 36% | Slower machines: 20 to 43% steal against 2%, and 11 to 18% idle against 45% |
+
+| Single requests, ms | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create, write and close | 60 | 412 | 4,424 |
+| Read on another node | 26 | 287 | 2,998 |
+| Delete | 30 | 461 | 2,916 |
+
+Of a node's 48 threads, 7.0 waited in `unlink` and `rename`, 6.9 for a directory's lock, 5.2 in `close`, 5.1 for a CPU, 5.0 in a create, 3.6 in a reader's `open` and 1.8 in its `read`.
+The others had finished, or waited for their peer. `close` is no longer the largest wait: a FLUSH took 12 ms in place of 35, with the disk servers' steal time at 18% in both runs.
+
+| Further load on those 40 million files | Result |
+|---|---|
+| `--task-share 1 --task-files 8 --result-share 0.25` | 9,539 files/s. The kernel's lock for renames between directories held 12 threads |
+| 7,000 offered beside 2 GB/s | 6,890. Even that overloaded the slowest nodes |
+| The leader is killed during that | One second at two thirds of the rate; the median node's longest write took 0.64 s |
+| A node is killed during that | The rate did not change |
+
+## What stands in the way
+
+The job takes nine times its limit until 90%, and sixteen times until the end. [Alternating runs](measurements-0.6.md#the-last-comparisons) show no gain over 0.5.0.
+
+1. **The tail is slow machines, and the job cannot move their work.** The fastest node published 380 files/s and the slowest 111, with 11% of its CPU idle. A file still costs about 2 ms of CPU time in leasefs,
+   over half of it in the kernel, for 29 FUSE requests. `leasefs exec` could not take over opens or changes [exactly](decisions/exec.md), and directories have [no safe timeout](decisions/kernel-requests.md).
+2. **The others wait for the store six times for each file.** A commit took 2.7 + 9.0 ms and a read 3.3 + 5.1, against floors of 4.7 and 2.0, because the leader's network is full at 17,000 packets/s.
+   Several Raft groups would divide those packets. They are not built.
+3. **Behind those is the directory's lock,** at about 470 files/s for each node. [No exact way around it](decisions/unlinks-of-one-directory.md) was found.

@@ -25,6 +25,7 @@ The [changelog](../../CHANGELOG.md) summarizes these, and has the upgrade steps 
 
 ## Fixed
 
+- A lookup beside a local exchange, or a rename whose old name is reused, detached mounts on Linux 6.1 and 6.12. A stalled traced rename could fail with `EBUSY`.
 - After a node's crash, pause or restart, `mv` and marker files published partial outputs. Recheck the jobs that ran then.
 - io_uring and AIO could tear or misplace writes; [unidentifiable ones](../../docs/posix.md#io_uring-and-io_submit) now fail. The position after an append omitted other nodes' saved appends; the fix slows synced appends from many nodes.
 - Former lock holders could change files, and a paused or dead node's mappings kept old pages.

@@ -18,7 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Reader reads one proc file system. It is safe for concurrent use.
+// Reader reads one proc file system. It is safe for concurrent use. Its scans, call files and mount tables cache
+// descriptors, so a thread with a descriptor table of its own must not use those.
 type Reader struct {
 	root string
 	// isHost means that root is a proc file system and not a fake.

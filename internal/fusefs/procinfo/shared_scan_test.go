@@ -129,12 +129,18 @@ func TestSharedScanIsNotUsedForAnotherDescriptorTable(t *testing.T) {
 			if !assert.NoError(t, err) || !assert.NoError(t, unix.Fstat(descriptor, &stat)) {
 				return
 			}
-			for range 200 {
-				found, err := findOwnDescriptors(uint32(unix.Gettid()), stat.Ino)
-				if !assert.NoError(t, err) || !assert.Len(t, found, 1) {
-					return
+			// A Reader caches descriptors, so it must run on threads that share one table, as those of a node do.
+			thread := uint32(unix.Gettid())
+			var scans sync.WaitGroup
+			scans.Go(func() {
+				for range 200 {
+					found, err := findOwnDescriptors(thread, stat.Ino)
+					if !assert.NoError(t, err) || !assert.Len(t, found, 1) {
+						return
+					}
 				}
-			}
+			})
+			scans.Wait()
 		})
 	}
 	group.Wait()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,7 +43,10 @@ func TestLateRevalidationOfAReusedNameKeepsMounts(t *testing.T) {
 			testfs.MakeDirectory(t, second)
 			readPath := openDentry(t, first)
 
-			setLookupDelay(2 * time.Second)
+			const lookupDelay = 8 * time.Second
+			setLookupDelay(lookupDelay)
+			var callStart atomic.Pointer[time.Time]
+			callStart.Store(new(time.Now()))
 			threads, result := make(chan int), make(chan error, 1)
 			go func() {
 				runtime.LockOSThread()
@@ -50,7 +54,8 @@ func TestLateRevalidationOfAReusedNameKeepsMounts(t *testing.T) {
 				threads <- unix.Gettid()
 				for { // A cached name needs no request.
 					start := time.Now()
-					if err := unix.Access(first, unix.F_OK); err != nil || time.Since(start) > time.Second {
+					callStart.Store(&start)
+					if err := unix.Access(first, unix.F_OK); err != nil || time.Since(start) > lookupDelay/2 {
 						result <- err
 						return
 					}
@@ -59,7 +64,8 @@ func TestLateRevalidationOfAReusedNameKeepsMounts(t *testing.T) {
 			stackPath := fmt.Sprintf("/proc/self/task/%d/stack", <-threads)
 			harness.WaitUntil(t, "the revalidation", func() bool {
 				stack, _ := os.ReadFile(stackPath)
-				return strings.Contains(string(stack), "fuse_dentry_revalidate")
+				// The stack alone does not show that the handler has started its delay.
+				return strings.Contains(string(stack), "fuse_dentry_revalidate") && time.Since(*callStart.Load()) > lookupDelay/4
 			})
 			setLookupDelay(0)
 			require.NoError(t, reuseName(first, second))

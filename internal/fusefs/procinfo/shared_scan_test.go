@@ -116,6 +116,7 @@ func TestSharedScansBeginAfterEachOfTheirCalls(t *testing.T) {
 }
 
 func TestSharedScanIsNotUsedForAnotherDescriptorTable(t *testing.T) {
+	time.Sleep(time.Millisecond) // The first timer opens the descriptors of the runtime's poller, which each table needs.
 	directory := t.TempDir()
 	var group sync.WaitGroup
 	for index := range 8 {

@@ -175,7 +175,7 @@ func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) call
 
 // waitForOutcome treats a signal like forwardInterrupt.
 func (c *callControl) waitForOutcome(ctx context.Context, outcome <-chan error) error {
-	for pendingTime := time.Duration(0); pendingTime < interruptDelay || (pendingTime < healthyInterruptDelay && c.fs.CheckHealth() == nil); {
+	for pendingTime, unhealthyTime := time.Duration(0), time.Duration(0); pendingTime < healthyInterruptDelay && unhealthyTime < interruptDelay; {
 		select {
 		case err := <-outcome:
 			return err
@@ -185,6 +185,9 @@ func (c *callControl) waitForOutcome(ctx context.Context, outcome <-chan error) 
 		}
 		if pendingTime += signalPollInterval; !c.proc.HasPendingSignal(c.thread) {
 			pendingTime = 0
+		}
+		if unhealthyTime += signalPollInterval; pendingTime == 0 || c.fs.CheckHealth() == nil {
+			unhealthyTime = 0
 		}
 	}
 	return errInterrupted

@@ -34,8 +34,8 @@ const (
 	// requestMemoryShare is the inverse of the share of the memory limit that requests in flight may hold.
 	requestMemoryShare = 8
 
-	// Programs do not expect EINTR from a disk, so a call continues after a signal: for interruptDelay if
-	// the node has no quorum then, and otherwise for healthyInterruptDelay, which outlasts another node's fence.
+	// Programs do not expect EINTR from a disk, so a call continues after a signal: for interruptDelay
+	// without a quorum, and otherwise for healthyInterruptDelay, which outlasts another node's fence.
 	interruptDelay        = 3 * time.Second
 	healthyInterruptDelay = 20 * time.Second
 )
@@ -229,11 +229,20 @@ func (s *Server) forwardInterrupt(unique uint64) {
 	if _, _, isRunning := s.device.FindCaller(unique); !isRunning {
 		return
 	}
-	time.AfterFunc(interruptDelay, func() {
-		s.watchForKill(unique)
+	s.scheduleInterrupt(unique, healthyInterruptDelay, s.operations.fs.CheckHealth() != nil)
+}
+
+// scheduleInterrupt cancels a request after remaining, or once the node has been unhealthy at both ends of an interruptDelay.
+// A single check could fall into the short lapse of an election.
+func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUnhealthy bool) {
+	time.AfterFunc(min(interruptDelay, remaining), func() {
+		if remaining == healthyInterruptDelay {
+			s.watchForKill(unique)
+		}
 		isUnhealthy := s.operations.fs.CheckHealth() != nil
-		if s.device.Interrupt(unique, func(uint32) bool { return isUnhealthy }) {
-			time.AfterFunc(healthyInterruptDelay-interruptDelay, func() { s.device.Interrupt(unique, func(uint32) bool { return true }) })
+		isDue := remaining <= interruptDelay || (wasUnhealthy && isUnhealthy)
+		if s.device.Interrupt(unique, func(uint32) bool { return isDue }) && !isDue {
+			s.scheduleInterrupt(unique, remaining-interruptDelay, isUnhealthy)
 		}
 	})
 }

@@ -279,3 +279,15 @@ The random faults no longer tolerate E55, and the three tests that `-short` now 
 
 Separate machines, real older kernels, Ceph, reservations, power loss, upgrades, containers, disk errors on NBD and the soak test did not run. Neither did a cluster of 64 members or more, or a paced one,
 so shared rounds, strict pacing and deferred acknowledgements were only read. P4 was checked through contents and checksums, except in `test/faults`. Each fault ran only a few times.
+
+## All eleven checks at once, on 2741d63e
+
+The seven fault matrices and the check of duplicate descriptors passed, with 180,981 events and 41 faults. The three outside histories had 545,045 calls and 46 faults, and no wrong content, but none passed:
+
+| Store or disk | Violations |
+|---|---|
+| Bundled | [A rename that hung](bugs/open-rename-follower-loops.md), so there was no final audit. Two renames gave `EIO` for a file whose creator was killed about 60 ms after its `open`, which is probably its mark |
+| NBD | A synced write gave `EIO` for a file that a killed node had marked |
+| etcd | Four renames took 42 to 50 s |
+
+Six further runs of the tree workloads reported seven differences of an inode number or a ctime. Their reference tree was on ext4, which has caused both kinds before.

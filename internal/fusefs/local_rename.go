@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -24,7 +26,7 @@ import (
 const (
 	// renameBarrierTime limits the delay of other walks if the rename waits for another node.
 	renameBarrierTime = 200 * time.Millisecond
-	// localRenameLifetime is how long a finished rename is kept for the lookups that it has overlapped.
+	// localRenameLifetime is how long a finished rename is kept for the lookups that it has overlapped. It also outlasts those that are running then.
 	localRenameLifetime = 5 * time.Second
 )
 
@@ -66,7 +68,21 @@ func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry
 		r.hasMovedInode = status.Ok() && committedInode == inode
 		r.version = o.server.directories.GetVersion(node)
 		close(r.finished)
-		time.AfterFunc(localRenameLifetime, func() { o.server.localRenames.Remove(dentry, r) })
+		time.AfterFunc(localRenameLifetime, func() {
+			o.server.waitForRunningLookups()
+			o.server.localRenames.Remove(dentry, r)
+		})
+	}
+}
+
+// waitForRunningLookups returns once the handler of each LOOKUP that has been read has ended.
+func (s *Server) waitForRunningLookups() {
+	isRunning := func(unique uint64) bool {
+		_, _, isRunning := s.device.FindCaller(unique)
+		return isRunning
+	}
+	for lookups := s.device.ListRequests(transport.OpLookup); slices.ContainsFunc(lookups, isRunning); {
+		time.Sleep(renameBarrierTime)
 	}
 }
 

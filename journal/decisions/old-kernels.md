@@ -115,3 +115,6 @@ Slurm 22.05.8 ran with two `slurmd` on two mounts: ten jobs each read the whole 
 the error; its successor then failed with `EIO`, and a rerun with the same `--output` cleared that.
 Samba 4.17.12 ran with the example's settings and `smbclient`: uploads, renames and 20 remote rewrites were coherent, and another node's `fcntl` lock gave `NT_STATUS_FILE_LOCK_CONFLICT`.
 Podman 4.3.1 refused to start a container on this machine's hybrid cgroups, so no runtime was tested.
+
+When the test's delay grew from 2 to 8 s, it failed on 6.1, because the node forgot the rename after 5 s. The rename is now also kept until the handlers that are running at that time have ended.
+That closes the case of a slow handler. A request that the node reads over 5 s late, as after its pause, remains.

@@ -59,7 +59,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 		return o.fillEntry(header, name, attributes, err, out)
 	}
 	o.rememberLookup(interruption(cancel), header, entry, nil, false)
-	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
+	if err == nil && pending != nil && o.retries.IsVictim(interruption(cancel), pending, header.Pid, vfs.Name(entry), attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), o.convertAttributes(&attributes)
 		pending.PrivateNode.Store(out.NodeId)
 		return fuse.OK

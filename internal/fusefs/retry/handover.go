@@ -1,6 +1,8 @@
 package retry
 
 import (
+	"context"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -26,6 +28,6 @@ func (t *Table) Export() (states []PendingState) {
 // Import keeps the retries of states from getting a second ESTALE.
 func (t *Table) Import(states []PendingState) {
 	for _, state := range states {
-		t.expectRetry(Change{Header: &fuse.InHeader{Opcode: state.Opcode, Caller: fuse.Caller{Pid: state.Thread}}, Scope: state.Scope}, false)
+		t.expectRetry(context.Background(), Change{Header: &fuse.InHeader{Opcode: state.Opcode, Caller: fuse.Caller{Pid: state.Thread}}, Scope: state.Scope}, false)
 	}
 }

@@ -53,8 +53,11 @@ const (
 // Pending is a change that was answered with ESTALE. The kernel's retry can fail before it repeats
 // the request, so a later call of the thread may be taken for the retry. That must be harmless.
 type Pending struct {
-	// PrivateNode is the last node id that the thread's lookups have given to a directory for which CanRemove was true.
+	// PrivateNode is the last node id that the thread's lookups have given to a directory for which IsVictim was true.
 	PrivateNode atomic.Uint64
+
+	// identity is unknown unless remove is set.
+	identity callIdentity
 
 	opcode uint32
 	scope  vfs.Scope
@@ -100,7 +103,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 	err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: StallTimeout, IsRetriable: isRetriable}), nil)
 	if isStalled := errors.Is(err, vfs.ErrStalled); isStalled || errors.Is(err, vfs.ErrRebound) || errors.Is(err, syscall.ESTALE) {
 		// The retry cannot stall, so only Reserve waits for the kernels of a file that gets a new name.
-		t.expectRetry(c, isStalled || (c.Scope.Target.Name != "" && c.Scope.Target != c.Scope.Source))
+		t.expectRetry(ctx, c, isStalled || (c.Scope.Target.Name != "" && c.Scope.Target != c.Scope.Source))
 		return syscall.ESTALE
 	}
 	return err
@@ -108,12 +111,12 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 
 // expectRetry makes sure that the retry of a stalled change sends a request before it locks anything,
 // and that no removal by the thread takes its victim from the kernel's cache.
-func (t *Table) expectRetry(c Change, isStalled bool) {
+func (t *Table) expectRetry(ctx context.Context, c Change, isStalled bool) {
 	thread, allowVictim := c.Header.Pid, func() {}
-	if c.Remove != nil {
-		allowVictim = t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Target))
-	}
 	p := &Pending{opcode: c.Header.Opcode, scope: c.Scope, remove: c.Remove, allowCaching: func() {}}
+	if c.Remove != nil {
+		p.identity, allowVictim = t.readCallIdentity(ctx, thread), t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Target))
+	}
 	if p.state.Store(mayRepeat); isStalled {
 		p.state.Store(needsWait)
 		p.allowCaching = t.Cache.UncacheAttributes(c.Directory)

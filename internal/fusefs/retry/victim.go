@@ -21,14 +21,24 @@ func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name) 
 		return nil
 	}
 	p.lastDryRun.Store(nil)
-	if call, isKnown := t.Proc.ReadCall(ctx, thread); isKnown && call.IsRemoval() {
+	identity := t.readCallIdentity(ctx, thread)
+	if identity.differsFrom(p.identity) { // The retry has failed without a request, and entry can be the source of this call.
+		p.expiry.Stop()
+		p.finish()
+	} else if identity.call.IsRemoval() && identity.isKnown {
 		return p
 	}
 	return nil
 }
 
-// CanRemove reports whether the retry would now remove the directory inode at entry. Only then does that get
-// a private node id, because the kernel drops its dentry, and getcwd inside it fails until the next lookup.
+// IsVictim reports whether the directory inode, which the thread of p has found at entry, needs a private node id. The kernel then
+// drops its dentry with the mounts below it, so it must be the last component of the path, and the retry must be able to remove it.
+func (t *Table) IsVictim(ctx context.Context, p *Pending, thread uint32, entry vfs.Name, inode uint64) bool {
+	// Any other empty directory on the path is followed by "..", or has replaced the parent since the first attempt.
+	return inode != p.scope.Target.Parent && !t.Proc.IsWalkingPath(thread) && p.CanRemove(ctx, entry, inode)
+}
+
+// CanRemove reports whether the retry would now remove the directory inode at entry.
 func (p *Pending) CanRemove(ctx context.Context, entry vfs.Name, inode uint64) bool {
 	check := &dryRun{scope: p.scope, inode: inode}
 	// The retry's path can lead to another parent.

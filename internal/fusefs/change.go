@@ -27,5 +27,10 @@ func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, 
 		defer o.server.UncacheAttributes(inode)()
 	}
 	c := retry.Change{Header: header, Scope: vfs.Scope{Inode: inode}, Directory: inode, HasRetry: hasRetry}
-	return toStatus(o.runChange(cancel, c, func(ctx context.Context, _ *retry.Pending) error { return apply(ctx, inode) }))
+	return toStatus(o.runChange(cancel, c, func(ctx context.Context, _ *retry.Pending) error {
+		return apply(vfs.WithNotificationWaiter(ctx, func(outcome <-chan error) error {
+			_, err := o.waitAfterCommit(ctx, cancel, header, outcome, func() {})
+			return err
+		}), inode)
+	}))
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -21,8 +23,6 @@ import (
 
 // untracedRenameTimeout limits a wait for a caller that cannot be stopped, after which its rename is refused or its lookup is repaired.
 const untracedRenameTimeout = 2 * time.Second
-
-var errUnacknowledgedRename = errors.New("a directory has been renamed, but another node has not yet updated its kernel")
 
 // waitForOtherKernels precedes the successful reply to a RENAME, which has moved directories. hasRenameLock means that it has two parents.
 func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHeader, directories []uint64, hasRenameLock bool) error {
@@ -40,35 +40,16 @@ func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHea
 		}
 		outcome <- err
 	}()
-	select {
-	case err := <-outcome:
-		if err == nil && hasRenameLock {
-			o.pauseRenamer(ctx, header)
+	startTime := wait.GetMonotonicTime()
+	isStopped, err := o.waitAfterCommit(ctx, nil, header, outcome, func() {
+		if hasRenameLock {
+			o.waitForStarvedMoves(startTime)
 		}
-		return err
-	case <-time.After(retry.StallTimeout):
+	})
+	if err == nil && !isStopped && hasRenameLock {
+		o.pauseRenamer(ctx, header)
 	}
-	if o.newCallControl(ctx, header).tryReturnAfterTask(func() error {
-		stopTime := wait.GetMonotonicTime()
-		err := <-outcome
-		if err == nil && hasRenameLock {
-			o.waitForStarvedMoves(stopTime)
-		}
-		return err
-	}) {
-		return nil
-	}
-	// orderedRename excludes the deadlock of two such callers, unless ptrace has failed for a reason that it could not foresee.
-	for {
-		select {
-		case err := <-outcome:
-			return err
-		case <-time.After(healthyInterruptDelay):
-			if o.fs.CheckHealth() == nil {
-				return errUnacknowledgedRename
-			}
-		}
-	}
+	return err
 }
 
 // followFailedRename moves the dentries of directories, whose rename has taken effect although the kernel has got an error.
@@ -80,8 +61,8 @@ func (o *operations) followFailedRename(directories []uint64) {
 	}
 }
 
-// maxFailedMoveCount is the number of lookups of one path after which their error is taken as permanent. A single one can be that of
-// a directory that was renamed and renamed back.
+// maxFailedMoveCount is the number of attempts with unchanged names after which their error is taken as permanent. A single one can be
+// that of a directory that was renamed and renamed back.
 const maxFailedMoveCount = 8
 
 // FollowRename implements subscription.Kernel.
@@ -108,22 +89,43 @@ func (o *operations) moveAllDentries(ctx context.Context, directory uint64) erro
 		} else if err := waitForChannel(ctx, o.server.ready); err != nil {
 			return err
 		}
-		for drainTime, failureCount := time.Duration(0), 0; ; {
-			move.noteAttempt(drainTime)
-			err := o.tryFollowRename(ctx, node, directory, drainTime)
-			if ctx.Err() != nil {
-				return ctx.Err()
-			} else if err == nil {
-				break
-			} else if isBusyLookup(err) {
-				drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime)
-			} else if failureCount++; failureCount == maxFailedMoveCount {
-				o.noteUnreachable(node)
-				break
-			}
+		if err := o.repeatMove(ctx, &move, node, directory); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// repeatMove is moveAllDentries for one node id.
+func (o *operations) repeatMove(ctx context.Context, move *pausingMove, node, directory uint64) error {
+	var failedPath []nodeid.Entry
+	for drainTime, failureCount := time.Duration(0), 0; failureCount < maxFailedMoveCount; {
+		move.noteAttempt(drainTime)
+		err := o.tryFollowRename(ctx, node, directory, drainTime, failureCount >= maxFailedMoveCount/2)
+		if ctx.Err() != nil || err == nil {
+			return ctx.Err()
+		} else if isBusyLookup(err) {
+			drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime)
+			continue
+		}
+		// An overlapping rename explains any error, and giving up would let a lookup create a second node id.
+		if path := o.readStoredPath(ctx, directory); !slices.Equal(path, failedPath) {
+			failedPath, failureCount = path, 0
+		}
+		_ = wait.Sleep(ctx, dcache.PollInterval<<failureCount) // The next attempt reports the end of ctx.
+		failureCount++
+	}
+	o.noteUnreachable(node)
+	return nil
+}
+
+// readStoredPath returns the entries that lead to directory, or nil after an error.
+func (o *operations) readStoredPath(ctx context.Context, directory uint64) (path []nodeid.Entry) {
+	components, _, _ := o.readPathComponents(ctx, directory)
+	for index := range components {
+		path = append(path, nodeid.Entry{Parent: components[index].Parent, Name: components[index].Name})
+	}
+	return path
 }
 
 // runWithUncoveredRoot gives task a path of the root, if possible without the mounts that can cover a part of it.
@@ -139,7 +141,7 @@ func (o *operations) runWithUncoveredRoot(task func(root string) error) error {
 
 // tryFollowRename returns nil if node needs no move any more. It first moves the other dentries that the lookups of the new path would
 // invalidate or duplicate, whose own broadcasts can come later.
-func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) error {
+func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration, isRepeated bool) error {
 	// The kernel applies a rename through this mount only after the reply, before which another node can have undone it.
 	if r := o.server.localRenames.Get(o.server.directories.GetEntry(node)); r != nil && waitForChannel(ctx, r.finished) != nil {
 		return ctx.Err()
@@ -166,7 +168,7 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	}
 	defer o.followingRename.Unlock()
 	return o.runWithUncoveredRoot(func(root string) error {
-		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}}
+		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}, isRepeated: isRepeated}
 		defer follower.releasePaths()
 		return follower.followDirectory(ctx, ancestors, node, &attributes)
 	})

@@ -2,7 +2,9 @@ package fusefs
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,6 +29,8 @@ type renameFollower struct {
 	// hasMetLocalRename means that an occupant has the name of a recent rename through this mount. The kernel applies that only
 	// after the reply, and other nodes do not wait for that. So a cycle can end without a move.
 	hasMetLocalRename bool
+	// isRepeated means that several attempts have failed while no name has changed.
+	isRepeated bool
 	// releases close the descriptors that are roots of paths.
 	releases []func()
 }
@@ -79,7 +83,7 @@ func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attribu
 // openKnownDirectory returns a path of the dentry that the kernel has of inode, or "" if it has none.
 func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (string, error) {
 	for _, node := range append(f.server.directories.ListAliases(inode), inode) {
-		if _, isKnown := f.server.directories.AppendReversedPath(nil, node); !isKnown {
+		if !f.server.directories.HasNode(node) || (!f.server.directories.IsReachable(node) && f.isDeniedHandles.Load()) {
 			continue
 		}
 		var path string
@@ -96,17 +100,33 @@ func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (
 	return "", nil
 }
 
-// openByOldNames opens the dentry of node by the names that the kernel has, which its lookups confirm. It needs an isolated thread.
+// openByOldNames opens the dentry of node by the names that the kernel has, which its lookups confirm, or by its handle if they lead
+// elsewhere. It needs an isolated thread.
 func (o *operations) openByOldNames(root string, node uint64) (int, error) {
 	names, isKnown := o.server.directories.AppendReversedPath(nil, node)
-	if !isKnown {
-		return -1, unix.ENOENT
+	if !isKnown || !o.server.directories.IsReachable(node) {
+		return o.openHandleBelow(root, node)
 	}
 	thread := uint32(unix.Gettid())
 	o.oldNameWalks.Set(thread, &node)
 	defer o.oldNameWalks.Remove(thread, &node)
 	slices.Reverse(names)
 	return mountPath{root, names}.openDirectory(func() {})
+}
+
+// openHandleBelow is openByNodeID for the mount of root.
+func (o *operations) openHandleBelow(root string, node uint64) (int, error) {
+	directory, err := unix.Open(root, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(directory)
+	handle := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(node>>32)), uint32(node))
+	descriptor, err := unix.OpenByHandleAt(directory, unix.NewFileHandle(fuseHandleType, append(handle, 0, 0, 0, 0)), unix.O_PATH)
+	if errors.Is(err, fs.ErrPermission) {
+		o.isDeniedHandles.Store(true)
+	}
+	return descriptor, err
 }
 
 // confirmDentry answers a LOOKUP of openByOldNames. Its errors invalidate nothing.
@@ -143,6 +163,8 @@ func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPa
 			return unix.ESTALE
 		case isBusyLookup(err), errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST), errors.Is(err, unix.ENOMEM), ctx.Err() != nil:
 			return err // The next attempt reads the names again.
+		case !f.isRepeated && (errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EINVAL)):
+			return err // An overlapping rename can have made one directory the ancestor of the other.
 		}
 		// The kernel refuses the exchange, or it has missed several renames of one directory. The occupant's own broadcast replaces this name.
 		if err := f.lookUpForMove(ctx, &dentryMove{node: occupant, inode: inode}, parentPath, getSubstituteName(occupant)); err != nil && !errors.Is(err, unix.ENOENT) {

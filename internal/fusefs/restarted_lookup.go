@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -54,7 +55,8 @@ func (o *operations) checkLookupBesideMoves(ctx context.Context, header *fuse.In
 	if _, occupant := o.findStaleOccupant(ctx, dentry, file.Inode); occupant != 0 {
 		directories = append(directories, occupant)
 	}
-	if o.findStaleNode(file) != 0 {
+	// If a second node id already has this name, the reply changes no dentry, and the stale one needs that reply to get a substitute name.
+	if o.findStaleNode(file) != 0 && !slices.Contains(o.server.directories.ListInodes(dentry), file.Inode) {
 		directories = append(directories, file.Inode)
 	}
 	// A move is logged before it changes the results above.

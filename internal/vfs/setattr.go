@@ -86,7 +86,7 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 	if err != nil {
 		return err
 	}
-	return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
+	return s.notifyAfterChange(ctx, n)
 }
 
 // waitForBufferSpace precedes a change that publishes the file's buffer, because ctx cannot end the wait of a publication.

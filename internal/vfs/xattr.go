@@ -62,7 +62,7 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 		}
 	}
 	if s.tryPublishWithXattr(ctx, n, name, ownerCheck, change) {
-		return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
+		return s.notifyAfterChange(ctx, n)
 	}
 	err = s.transactions.Run(ctx, func(t *txn.Transaction) error {
 		records, err := t.Edit(&n.Inode)
@@ -80,7 +80,7 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 	if err != nil {
 		return err
 	}
-	return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
+	return s.notifyAfterChange(ctx, n)
 }
 
 // tryPublishWithXattr reports whether it has published change together with the file's buffered writes. A failure is reported

@@ -395,3 +395,15 @@ func (d *Directories) DropLookups(id, lookupCount uint64) {
 	delete(d.byID, id)
 	removeNode(d.byInode, node.inode, node)
 }
+
+// IsReachable reports whether the names of AppendReversedPath still lead to a node id. A lookup can have replaced one of the dentries.
+func (d *Directories) IsReachable(id uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for node := range d.walkToRoot(id) {
+		if id = node.entry.Parent &^ MovedBit; d.findLatest(node.entry) != node {
+			return false
+		}
+	}
+	return id == fuse.FUSE_ROOT_ID
+}

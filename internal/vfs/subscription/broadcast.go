@@ -92,6 +92,11 @@ func (m *Manager) describeOwnBroadcast(inode uint64, kind meta.BroadcastKind) me
 	return meta.Broadcast{Recipient: m.incarnation.ID, Inode: inode, Sender: m.incarnation.ID, Kind: kind}
 }
 
+// IsBroadcastDue reports whether WaitForBroadcast may have to wait.
+func (m *Manager) IsBroadcastDue(inode uint64, kind meta.BroadcastKind) bool {
+	return m.broadcasts.get(m.describeOwnBroadcast(inode, kind)) != nil
+}
+
 // WaitForBroadcast returns once the kernels of all other members have this incarnation's changes of one kind to inode. Concurrent
 // callers share a round. After the end of ctx it returns ErrNotificationPending, and leaves the round to ServeBroadcast.
 func (m *Manager) WaitForBroadcast(ctx context.Context, inode uint64, kind meta.BroadcastKind) error {

@@ -1,0 +1,16 @@
+Status: fixed.
+
+# Two `chown` calls beside two renames deadlocked two nodes
+
+Model testers found it for directories and for files, without a fault. All four calls were still blocked after 180 s. One `chown` beside a traced rename gave that rename `EIO` after 20 s.
+
+A `chown` waited for its broadcast under the kernel's lock of the inode. The recipient probes its own lock of that inode before a refresh, unless a request of the holder has shown that no reply is outstanding.
+A rename holds one lock while it waits for a second one, and sends no request. So each `chown` waited for a rename that waited for the other `chown`.
+
+Every change of attributes or xattrs now follows the rule of a directory's rename, in one function, `waitAfterCommit`: after 50 ms the node replies, and stops the caller until the acknowledgements have arrived.
+`stall_rule.go` lists the locks of each request. A caller that cannot be stopped gets `EIO` after 20 s on a healthy node, although its change has taken effect.
+Skipping the probe for directories was not enough: files deadlocked in the same way, and a local `chmod` reply can overwrite the refreshed owner.
+
+It costs a goroutine for each change that has a notification due, and a `ptrace` stop for each that waits over 50 ms. A `chown` beside a paused node no longer delays creates in that directory.
+
+Tests: `TestOwnerChangesBesideRenamesReturn` and `TestOwnerChangeWaitsForOtherKernelsWithoutItsLock`. Both fail on 2a018fa4.

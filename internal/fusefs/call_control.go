@@ -118,7 +118,7 @@ func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 	}
 	// The result of these two calls is not that of the request.
 	call, isKnown := c.readCall()
-	if !isKnown || call.Number == unix.SYS_IO_URING_ENTER || call.Number == unix.SYS_IO_SUBMIT {
+	if !isKnown || call.Number == unix.SYS_IO_URING_ENTER || call.Number == unix.SYS_IO_SUBMIT || c.proc.MayHoldCredentialMutex(call) {
 		return false
 	}
 	c.outcomes, c.restarts = make(chan []<-chan error, 1), restarts

@@ -55,7 +55,7 @@ func (s *Server) isFillForSplice(ctx context.Context, file *openFile, thread uin
 	// The caller of a splice soon blocks, but that of a readahead may keep running.
 	call, state := s.proc.PollCall(ctx, thread, procinfo.ShortRunTime)
 	isSplice := state == procinfo.BlockedInCall && call.IsSplice()
-	if !isSplice && state != procinfo.StillRunning {
+	if !isSplice && state != procinfo.StillRunning && state != procinfo.InExecve {
 		file.isMapped.Store(true)
 	}
 	return isSplice

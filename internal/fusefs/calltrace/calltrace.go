@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // exitPollInterval delays the parent's wait for a thread that is killed during its stop.
@@ -59,7 +61,8 @@ type Call struct {
 }
 
 // Stop returns nil if the thread will stop as it leaves call. decide then runs in the background, with a context that ends
-// if the thread is killed. Stop fails, and changes no register, if another process traces the thread or the call has returned.
+// if the thread is killed. Stop fails, and changes no register, if another process traces the thread, the call has returned, or an execve
+// of the thread's process blocks the attach. That execve can be waiting for the reply to call.
 func Stop(call Call, decide func(context.Context) Action) error {
 	attached := make(chan error)
 	go traceCall(call, decide, func(err error) { attached <- err })
@@ -83,15 +86,23 @@ func traceCall(call Call, decide func(context.Context) Action, noteAttach func(e
 	if call.SurvivesTracer {
 		options = 0
 	}
-	if err := runPtrace(unix.PTRACE_SEIZE, thread, options); err != nil {
-		noteAttach(fmt.Errorf("trace thread %d: %w", thread, err))
+	noteFailure := func(err error) { noteAttach(fmt.Errorf("trace thread %d: %w", thread, err)) }
+	var err error
+	wasBlocked := procinfo.RunBlockingCall(func() { err = runPtrace(unix.PTRACE_SEIZE, thread, options) }, func() { noteFailure(procinfo.ErrBlocked) })
+	if err != nil {
+		if !wasBlocked {
+			noteFailure(err)
+		}
 		return
 	}
-	err := unix.PtraceInterrupt(thread)
-	if err == nil && !call.IsWaiting() { // Otherwise the next stop is at the end of this call.
+	err = unix.PtraceInterrupt(thread)
+	if err == nil && (wasBlocked || !call.IsWaiting()) { // Otherwise the next stop is at the end of this call.
 		err = errReturned
 	}
-	if noteAttach(err); err == nil {
+	if !wasBlocked {
+		noteAttach(err)
+	}
+	if err == nil {
 		err = runStop(call, decide)
 	}
 	// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.

@@ -42,6 +42,9 @@ func TestMain(m *testing.M) {
 	} else if os.Getenv(callerVariable) == "" {
 		os.Exit(m.Run())
 	}
+	if script := os.Getenv(scriptVariable); script != "" {
+		go func() { _ = unix.Exec(script, []string{script}, nil) }()
+	}
 	runtime.LockOSThread()
 	poller, _ := unix.EpollCreate1(0)
 	_ = unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, unix.Stdin, &unix.EpollEvent{Events: unix.EPOLLIN})

@@ -74,7 +74,7 @@ func (w *callWatch) inspect() kernelcall.Progress {
 func (w *callWatch) inspectRunnable() kernelcall.Progress {
 	const userTimeIndex = 14 - 3 // That of proc_pid_stat(5), from the first field after the name.
 	// /proc/TID/stat has the times of the whole process.
-	content, _ := w.reader.readThreadFile(w.thread, fmt.Sprintf("task/%d/stat", w.thread))
+	content, _ := w.reader.readLockedFile(w.thread, fmt.Sprintf("task/%d/stat", w.thread))
 	ticks, err := strconv.ParseUint(parseStatField(content, userTimeIndex), 10, 64)
 	if err != nil {
 		return kernelcall.Pending
@@ -120,7 +120,7 @@ func (r *Reader) readBlockedStack(thread uint32) (frames []string, isKnown bool)
 	if before.state == 'Z' {
 		return []string{""}, true
 	}
-	stack, _ := r.readThreadFile(thread, "stack")
+	stack, _ := r.readLockedFile(thread, "stack")
 	for line := range strings.Lines(stack) {
 		_, symbol, _ := strings.Cut(line, "] ")
 		if name, _, isNamed := strings.Cut(symbol, "+0x"); isNamed {

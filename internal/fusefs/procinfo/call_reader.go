@@ -32,6 +32,8 @@ const (
 	BlockedInCall
 	// StillRunning means that the thread has not blocked.
 	StillRunning
+	// InExecve means that the thread holds the lock that the read needs, and can be waiting for this mount.
+	InExecve
 )
 
 // ReadCall returns the call of a thread that waits for a reply. If the thread has blocked and was inspected
@@ -71,6 +73,24 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 }
 
 func (r *Reader) sampleCall(ctx context.Context, thread uint32, awaitsReply bool) (Call, ThreadState) {
+	if awaitsReply {
+		return r.readCallOnce(ctx, thread, true)
+	}
+	type sample struct {
+		call  Call
+		state ThreadState
+	}
+	result, err := inspectUnlessBlocked(r, thread, func() (sample, error) {
+		call, state := r.readCallOnce(ctx, thread, false)
+		return sample{call, state}, nil
+	})
+	if err != nil {
+		return Call{}, InExecve
+	}
+	return result.call, result.state
+}
+
+func (r *Reader) readCallOnce(ctx context.Context, thread uint32, awaitsReply bool) (Call, ThreadState) {
 	var line [256]byte
 	length, _ := r.readCallFile(ctx, callFileKey{thread, "syscall"}, line[:], awaitsReply)
 	call, state := r.parseCall(ctx, thread, line[:length])

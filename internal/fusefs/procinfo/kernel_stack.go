@@ -3,6 +3,8 @@ package procinfo
 import (
 	"context"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // IsRevalidating reports whether thread is known to wait for the LOOKUP of a dentry that the kernel already has.
@@ -25,4 +27,14 @@ func (r *Reader) IsCheckingPermission(thread uint32) bool {
 func (r *Reader) IsWalkingPath(thread uint32) bool {
 	frames, _ := r.readBlockedStack(thread)
 	return hasFrame(frames, "link_path_walk")
+}
+
+// MayHoldCredentialMutex reports whether call, which waits for a reply, may hold the cred_guard_mutex that PTRACE_SEIZE needs. Only recent
+// kernels open the program of an execve before they take it, and none its interpreter.
+func (r *Reader) MayHoldCredentialMutex(call Call) bool {
+	if call.Number != unix.SYS_EXECVE && call.Number != unix.SYS_EXECVEAT {
+		return false
+	}
+	frames, _ := r.readBlockedStack(call.Thread)
+	return !hasFrame(frames, "alloc_bprm")
 }

@@ -4,6 +4,8 @@
 // namespace. A result may select a faster path, or turn an undecidable request into an error. An unknown result must never
 // grant access. A function with a context waits while this process lacks descriptors, so its result is unknown only for those reasons.
 //
+// A thread that need not be waiting for a reply can be in an execve that waits for this mount. Its inspection must use inspectUnlessBlocked.
+//
 // The only locks are those of its caches and of the shared scans. No other lock is taken while one is held.
 package procinfo
 
@@ -35,6 +37,7 @@ type Reader struct {
 	lineages       lineageCache
 	processGuesses processGuesses
 	ownMounts      ownMountTable
+	blocked        blockedInspections
 }
 
 // Host reads /proc.

@@ -36,7 +36,7 @@ func (m *runTimeMeter) measure() time.Duration {
 	return total - m.start
 }
 
-// ReadCPU returns the CPU on which thread ran last. It can block until a FLUSH of the thread is answered.
+// ReadCPU returns the CPU on which thread ran last.
 func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 	const indexAfterName = 36
 	cpu, err := strconv.Atoi(r.readStatField(thread, indexAfterName))
@@ -46,9 +46,9 @@ func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 // IsUninterruptible reports whether thread is in a wait that no handled signal ends, as for a lock of the kernel.
 func (r *Reader) IsUninterruptible(thread uint32) bool { return r.readStatField(thread, 0) == "D" }
 
-// readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
+// readStatField returns "" if the field is unknown, as while thread closes its descriptors in execve.
 func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
-	content, _ := r.readThreadFile(thread, "stat")
+	content, _ := r.readLockedFile(thread, "stat")
 	return parseStatField(content, indexAfterName)
 }
 

@@ -1,13 +1,14 @@
 package procinfo
 
 import (
+	"errors"
 	"strconv"
 	"syscall"
 )
 
 // IsKilled reports whether a fatal signal is pending for thread, or is the cause of its exit. That includes the SIGKILL
 // from another thread's exit_group(2). Such a thread never returns to its program. The result is false if it is unknown.
-// Unlike readStatField, it does not block during an execve of thread.
+// Unlike readStatField, it has a result during an execve of thread.
 func (r *Reader) IsKilled(thread uint32) bool {
 	// For most fatal signals, the kernel makes SIGKILL pending for each thread. Any other pending signal proves nothing,
 	// because a handler or another thread can exit before its delivery.
@@ -30,6 +31,11 @@ func (r *Reader) IsExitingBySignal(thread uint32) bool {
 // field has the status of the whole group from the start of its exit. It is 0 for a reader that may not trace thread.
 func (r *Reader) HasSignalInExitStatus(thread uint32) bool {
 	const exitCodeIndex = 52 - 3
-	status, _ := strconv.ParseUint(r.readStatField(thread, exitCodeIndex), 10, 32)
+	content, err := r.readLockedFile(thread, "stat")
+	if errors.Is(err, ErrBlocked) { // The execve has outlasted all other threads, so no exit_group can have killed it.
+		state := r.readSignalState(thread)
+		return state.threadCount == 1 && (state.threadPending|state.processPending)&state.fatal != 0
+	}
+	status, _ := strconv.ParseUint(parseStatField(content, exitCodeIndex), 10, 32)
 	return syscall.WaitStatus(status).Signaled()
 }

@@ -222,6 +222,7 @@ linters:
             - github.com/leasefs/leasefs/internal/meta$
             - github.com/leasefs/leasefs/internal/vfs/metacache$
             - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
         vfs-subscription:
           files: ["**/internal/vfs/subscription/*.go", "!$test"]
           list-mode: strict

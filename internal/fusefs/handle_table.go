@@ -46,6 +46,12 @@ func (t *handleTable[Open]) remove(index uint64) (open *Open) {
 	return open
 }
 
+func (t *handleTable[Open]) countOpen() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.open) - len(t.freeIndexes)
+}
+
 func (t *handleTable[Open]) list() []*Open {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -60,5 +66,5 @@ func (o *operations) removeFile(index uint64) *openFile {
 
 // CountOpenHandles returns the number of files and directories that programs have open.
 func (s *Server) CountOpenHandles() (fileCount, directoryCount int) {
-	return len(s.operations.files.list()), len(s.operations.listings.list())
+	return s.operations.files.countOpen(), s.operations.listings.countOpen()
 }

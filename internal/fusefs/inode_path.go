@@ -107,11 +107,12 @@ func (s *Server) findDescriptorPath(thread uint32, inode uint64) string {
 	if path := s.proc.GetDescriptorPath(thread, hint); hint != 0 && s.isPathOf(path, inode) {
 		return path
 	}
+	capacity := maxRecentKeys + s.operations.files.countOpen()
 	for _, descriptor := range s.proc.ListDescriptors(thread) {
 		path := s.proc.GetDescriptorPath(thread, descriptor)
 		if file := readKernelCopy(path); file.device == s.device.Number {
 			descriptorHints.mutex.Lock()
-			descriptorHints.byInode.set(file.inode, descriptor)
+			descriptorHints.byInode.setWithCapacity(file.inode, descriptor, capacity)
 			if descriptorHints.mutex.Unlock(); file.inode == inode {
 				return path
 			}

@@ -52,6 +52,7 @@ func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, fs.Close(ctx))
 		o := &operations{fs: fs, server: &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}}}
+		o.server.operations = o
 
 		file := vfs.Attributes{Inode: old.inode, Size: 1, Mode: old.mode, UID: old.uid, GID: old.gid}
 		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, kernelcopy.KernelUpdate{NeedsSize: func(uint64) bool { return true }})

@@ -14,7 +14,12 @@ func (m *recentMap[Key, Value]) get(key Key) Value {
 }
 
 func (m *recentMap[Key, Value]) set(key Key, value Value) {
-	if m.current == nil || len(m.current) >= maxRecentKeys {
+	m.setWithCapacity(key, value, maxRecentKeys)
+}
+
+// setWithCapacity is set with capacity in place of maxRecentKeys.
+func (m *recentMap[Key, Value]) setWithCapacity(key Key, value Value, capacity int) {
+	if m.current == nil || len(m.current) >= capacity {
 		m.older, m.current = m.current, map[Key]Value{}
 	}
 	m.current[key] = value

@@ -30,7 +30,7 @@ func createRingCaller(t *testing.T, queue []uring.Entry, position int) (s *Serve
 		return len(buffer)
 	})
 	status := readKernelCopy(file)
-	return &Server{proc: proc, device: &transport.Device{Number: status.device}}, status.inode
+	return &Server{proc: proc, device: &transport.Device{Number: status.device}, operations: &operations{}}, status.inode
 }
 
 // The tests with mounts reach the refusal only on a kernel that does not advance the position, such as Linux 6.12.

@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A kernel that copies pages for their writeback keeps those copies in a queue of the file, which fsync, close, truncations and
@@ -26,7 +27,13 @@ const (
 	firstWritebackProbeDelay = 2 * time.Millisecond
 	// writebackProbeTimeout ends a deadlock with the call that has suspended the queue.
 	writebackProbeTimeout = 5 * time.Second
+	// A probe can block its thread for as long as the kernel's queue is suspended. Beyond maxWritebackProbeCount such threads,
+	// probes run one at a time, and add at most one blocked thread in each writebackProbeStallTimeout.
+	maxWritebackProbeCount     = 96
+	writebackProbeStallTimeout = 500 * time.Millisecond
 )
+
+var writebackProbes = wait.NewLimiter(maxWritebackProbeCount, writebackProbeStallTimeout)
 
 // WaitForSuspendedWriteback implements vfs.Kernel. A probe that finds a page also waits for the kernel's lock of the file, whose
 // next holder can be waiting for the caller. Further probes therefore start beside it.
@@ -35,26 +42,38 @@ func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64, re
 		return true
 	}
 	defer s.device.SuspendMemoryLimit()()
+	err := runOverlappingProbes(ctx, writebackProbes, func(ctx context.Context) error { return s.probeWriteback(ctx, inode, regions) })
+	if err != nil {
+		slog.Debug("cannot probe the kernel's writeback", "inode", inode, "error", err)
+	}
+	return err == nil
+}
+
+// runOverlappingProbes returns the first result of probe, which it starts at growing intervals, or an error after writebackProbeTimeout.
+// Each call holds limiter until it returns. Its context ends with the wait.
+func runOverlappingProbes(ctx context.Context, limiter *wait.Limiter, probe func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, writebackProbeTimeout)
 	defer cancel()
-	results := make(chan error)
-	for delay := firstWritebackProbeDelay; ; delay *= 2 {
-		go func() {
-			select {
-			case results <- s.probeWriteback(ctx, inode, regions):
-			case <-ctx.Done():
-			}
-		}()
-		select {
-		case err := <-results:
-			if err != nil {
-				slog.Debug("cannot probe the kernel's writeback", "inode", inode, "error", err)
-			}
-			return err == nil
-		case <-ctx.Done():
-			return false
-		case <-time.After(delay):
+	results := make(chan error, 1)
+	for delay := firstWritebackProbeDelay; ctx.Err() == nil; delay *= 2 {
+		if release, err := limiter.Acquire(ctx); err == nil {
+			go func() {
+				defer release()
+				err := probe(ctx)
+				select {
+				case results <- err:
+					cancel()
+				default:
+				}
+			}()
 		}
+		_ = wait.Sleep(ctx, delay)
+	}
+	select {
+	case err := <-results:
+		return err
+	default:
+		return ctx.Err()
 	}
 }
 
@@ -74,9 +93,9 @@ func (s *Server) runOnProbeDescriptor(ctx context.Context, inode uint64, task fu
 	})
 }
 
-// probeWriteback returns nil once the kernel has no writeback in the regions of inode.
+// probeWriteback returns nil once the kernel has no writeback in the regions of inode. It returns only with its thread, even after the end of ctx.
 func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uint64) error {
-	return s.runOnProbeDescriptor(ctx, inode, func(descriptor int) error { return waitForCopies(ctx, descriptor, regions) })
+	return s.runOnProbeDescriptor(context.WithoutCancel(ctx), inode, func(descriptor int) error { return waitForCopies(ctx, descriptor, regions) })
 }
 
 // waitForCopies is probeWriteback for a descriptor of openForProbe.

@@ -1,11 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // readCacheMemoryShare is the divisor of a machine's memory that gives its read caches.
@@ -31,8 +37,42 @@ func computeReadCacheBytes(machineBytes int64, nodeCount int, memoryLimit int64)
 	return max(machineBytes/readCacheMemoryShare/int64(nodeCount)-memoryLimit, 0) &^ (1<<20 - 1)
 }
 
-// setHeapLimit allows for the readCacheBytes that are in use, and a sixteenth more for their index and garbage. A limit for all of
-// ReadCacheBytes would let garbage fill that memory.
-func (c *Config) setHeapLimit(readCacheBytes int64) {
-	debug.SetMemoryLimit(c.MemoryLimit*3/4 + readCacheBytes + readCacheBytes/16)
+const heapLimitInterval = 500 * time.Millisecond
+
+// heapLimit sets the memory limit of the garbage collector.
+type heapLimit struct {
+	memoryLimit int64
+	// mutex is a leaf.
+	mutex          sync.Mutex
+	readCacheBytes int64
+}
+
+// startHeapLimit follows the live heap until ctx ends.
+func startHeapLimit(ctx context.Context, memoryLimit int64) *heapLimit {
+	l := &heapLimit{memoryLimit: memoryLimit}
+	l.apply()
+	go wait.Repeat(ctx, heapLimitInterval, l.apply)
+	return l
+}
+
+func (l *heapLimit) setReadCacheBytes(byteCount int64) {
+	l.mutex.Lock()
+	l.readCacheBytes = byteCount
+	l.mutex.Unlock()
+	l.apply()
+}
+
+func (l *heapLimit) apply() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetMemoryLimit(computeHeapLimit(l.memoryLimit, l.readCacheBytes, int64(live[0].Value.Uint64())))
+}
+
+// computeHeapLimit allows for the readCacheBytes that are in use, and a sixteenth more for their index and garbage. A limit for all of
+// ReadCacheBytes would let garbage fill that memory. Open files cannot be evicted, and the collector would run continuously under a limit
+// that they exceed, so the rest of liveBytes always has room for a quarter more.
+func computeHeapLimit(memoryLimit, readCacheBytes, liveBytes int64) int64 {
+	return max(memoryLimit*3/4, (liveBytes-readCacheBytes)*5/4) + readCacheBytes + readCacheBytes/16
 }

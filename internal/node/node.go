@@ -109,10 +109,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, vfs.DefaultMemoryLimit)
 	// The rest of the limit is for the program's code, the slabs and the fence's write buffers.
 	chunkio.LimitSlabs(config.MemoryLimit / 16)
-	config.setHeapLimit(0)
 	debug.SetGCPercent(400)
 
-	e := &environment{config: config, reloader: &reloader{requests: make(chan struct{}, 1)}, closeDisk: func() error { return nil }}
+	e := &environment{config: config, heapLimit: startHeapLimit(ctx, config.MemoryLimit), reloader: &reloader{requests: make(chan struct{}, 1)}, closeDisk: func() error { return nil }}
 	if config.Predecessor == nil || !disk.IsRemotePath(config.Disk) { // An NBD export serves one process at a time.
 		if err := e.openDisk(); err != nil {
 			return err
@@ -147,9 +146,10 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // environment is what the successive mounts of one process share. It has a second one only after a failed reload.
 type environment struct {
-	config   Config
-	client   *kv.Client
-	reloader *reloader
+	config    Config
+	heapLimit *heapLimit
+	client    *kv.Client
+	reloader  *reloader
 	// device is nil until openDisk, and after closeDisk. The rest is set by loadVolume.
 	device    *disk.Device
 	closeDisk func() error
@@ -225,7 +225,7 @@ func (e *environment) join(ctx context.Context, predecessor uint64) (_ *mount, e
 	m.server.Volume = watchdog.Volume{Endpoints: store.Endpoints, Name: store.Volume, UUID: e.volume.UUID, TLS: e.config.StoreTLS}
 	m.fs, err = vfs.Start(ctx, vfs.Config{
 		Membership: member, Volume: e.volume, Disk: chunkio.RestrictReads(e.device, e.volume), Kernel: m.server, MemoryLimit: e.config.MemoryLimit, WallClock: time.Now,
-		ReadCacheBytes: e.config.ReadCacheBytes, OnReadCacheUse: e.config.setHeapLimit,
+		ReadCacheBytes: e.config.ReadCacheBytes, OnReadCacheUse: e.heapLimit.setReadCacheBytes,
 	})
 	return m, err
 }

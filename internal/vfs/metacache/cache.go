@@ -76,9 +76,18 @@ func (c *Cache) LockInode(ctx context.Context, n *Inode) error {
 
 // RunInBackground runs task on a referenced inode, unless isRunning shows that one already runs.
 func (c *Cache) RunInBackground(n *Inode, isRunning *atomic.Bool, task func()) {
+	c.startOnce(c.config.Tasks.Go, n, isRunning, task)
+}
+
+// RunInQueue is RunInBackground for a task that all open files can need at once. isRunning is also set while task waits in queue.
+func (c *Cache) RunInQueue(queue *wait.Queue, n *Inode, isRunning *atomic.Bool, task func()) {
+	c.startOnce(queue.Go, n, isRunning, task)
+}
+
+func (c *Cache) startOnce(start func(func()), n *Inode, isRunning *atomic.Bool, task func()) {
 	if isRunning.CompareAndSwap(false, true) {
 		c.table.Retain(n)
-		c.config.Tasks.Go(func() {
+		start(func() {
 			defer c.table.Release(n)
 			defer isRunning.Store(false)
 			task()

@@ -19,6 +19,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Config is the dependencies of a Keeper.
@@ -27,6 +28,8 @@ type Config struct {
 	Cache        *metacache.Cache
 	Transactions *txn.Manager
 	Horizon      *alloc.Horizon
+	// Keys runs the pins of PinIfLongOpen.
+	Keys *wait.Queue
 }
 
 // Keeper has the holds and pins of one incarnation. It is safe for concurrent use.
@@ -143,8 +146,20 @@ func (k *Keeper) PinIfLongOpen(n *File) {
 	n.mutex.Unlock()
 	if needsPin {
 		// After a failure, the next pass tries again.
-		k.config.Cache.RunInBackground(n.inode, &n.isPinning, func() { _ = k.Pin(k.incarnation.Lifetime, n) })
+		k.config.Cache.RunInQueue(k.config.Keys, n.inode, &n.isPinning, func() { _ = k.PinIfUnpinned(k.incarnation.Lifetime, n) })
 	}
+}
+
+// PinIfUnpinned is Pin, unless the inode is closed or has a pin of this incarnation.
+func (k *Keeper) PinIfUnpinned(ctx context.Context, n *File) error {
+	n.mutex.Lock()
+	needsPin := n.handleCount > 0 && (n.keeper != k || n.pinRevision.IsZero())
+	if n.mutex.Unlock(); !needsPin {
+		return nil
+	} else if k.incarnation.Lifetime.Err() != nil {
+		return kv.ErrFenced
+	}
+	return k.Pin(ctx, n)
 }
 
 // retainHold returns a copy of the hold of the inode's handles, or 0. The caller must release it.

@@ -3,6 +3,7 @@ package subscription
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,5 +33,15 @@ func (m *Manager) ApplyPendingBroadcasts(ctx context.Context) error {
 
 // SubscribeAndRefresh is SubscribeForOpen for a file that was opened earlier. It defers nothing, and returns once the kernel is current.
 func (m *Manager) SubscribeAndRefresh(ctx context.Context, n *File) error {
-	return m.subscribeAndRefresh(ctx, n)
+	if err := m.subscribe(ctx, n); err != nil || !m.files.MayBeStale(n.inode) {
+		return err
+	}
+	result := make(chan error, 1)
+	m.config.Cache.RunInQueue(m.config.Refreshes, n.inode, new(atomic.Bool), func() { result <- m.subscribeAndRefresh(ctx, n) })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/pin"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Files is the layer that keeps the kernel's copy of each inode's attributes.
@@ -57,6 +58,8 @@ type Config struct {
 	Locks        *lock.Manager
 	Pins         *pin.Keeper
 	Horizon      *alloc.Horizon
+	// Keys runs the subscriptions for which no call waits, and Refreshes the updates of the kernel that follow them.
+	Keys, Refreshes *wait.Queue
 }
 
 // Manager has the subscriptions of one incarnation, and sends its notifications. It is safe for concurrent use.
@@ -82,11 +85,12 @@ func (m *Manager) acquire(number uint64) *File {
 
 // File is both ends of the notifications for one inode.
 type File struct {
-	inode         *metacache.Inode
-	pin           *pin.File
-	subscription  subscription
-	isSubscribing atomic.Bool
-	notifier      notifier
+	inode           *metacache.Inode
+	pin             *pin.File
+	subscription    subscription
+	isSubscribing   atomic.Bool
+	isRefreshQueued atomic.Bool
+	notifier        notifier
 	// coveredReaders is used in a children lock. It has the files whose subscriptions are due with the release.
 	coveredReaders inodeSet
 }

@@ -2,22 +2,14 @@ package subscription
 
 import (
 	"sync"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
-)
-
-const (
-	// maxRunningNotifications limits the threads that refresh the kernel, which compete with the heartbeat for the processors.
-	maxRunningNotifications = 16
-	// notificationSlotTimeout is how long a notification counts as running. One that takes longer may be waiting for a node
-	// that waits for a later notification.
-	notificationSlotTimeout = 250 * time.Millisecond
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Queue serves each version of a notification key once at a time, although every heartbeat reports it.
 type Queue struct {
-	slots chan struct{}
+	tasks *wait.Queue
 	// pending has a notificationVersion for each notification that is queued or running.
 	pending sync.Map
 }
@@ -28,9 +20,7 @@ type notificationVersion struct {
 }
 
 // NewQueue starts no goroutine.
-func NewQueue() *Queue {
-	return &Queue{slots: make(chan struct{}, maxRunningNotifications)}
-}
+func NewQueue(tasks *wait.Queue) *Queue { return &Queue{tasks: tasks} }
 
 // Add calls serve on another goroutine.
 func (q *Queue) Add(notification kv.Pair, serve func(kv.Pair)) {
@@ -38,12 +28,8 @@ func (q *Queue) Add(notification kv.Pair, serve func(kv.Pair)) {
 	if _, isPending := q.pending.LoadOrStore(version, nil); isPending {
 		return
 	}
-	go func() {
+	q.tasks.Go(func() {
 		defer q.pending.Delete(version)
-		q.slots <- struct{}{}
-		timer := time.AfterFunc(notificationSlotTimeout, func() { <-q.slots })
-		if serve(notification); timer.Stop() {
-			<-q.slots
-		}
-	}()
+		serve(notification)
+	})
 }

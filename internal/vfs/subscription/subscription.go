@@ -126,8 +126,24 @@ func (m *Manager) SubscribeInBackground(n *File) {
 		m.files.MarkStale(n.inode)
 	}
 	isKeyDue := !hasKey && n.inode.GetMode() == metacache.Unlocked && n.subscription.timer.Load() != &m.leasedReaders
-	if hasReader && (isKeyDue || m.files.MayBeStale(n.inode)) {
-		m.config.Cache.RunInBackground(n.inode, &n.isSubscribing, func() { _ = m.subscribeAndRefresh(m.incarnation.Lifetime, n) })
+	if hasReader && isKeyDue {
+		m.config.Cache.RunInQueue(m.config.Keys, n.inode, &n.isSubscribing, func() {
+			if m.subscribe(m.incarnation.Lifetime, n) == nil {
+				m.queueRefreshIfStale(n)
+			}
+		})
+	} else if hasReader {
+		m.queueRefreshIfStale(n)
+	}
+}
+
+func (m *Manager) queueRefreshIfStale(n *File) {
+	if m.files.MayBeStale(n.inode) {
+		m.config.Cache.RunInQueue(m.config.Refreshes, n.inode, &n.isRefreshQueued, func() {
+			if n.HasReader() {
+				_ = m.subscribeAndRefresh(m.incarnation.Lifetime, n) // After a failure, the next maintenance pass tries again.
+			}
+		})
 	}
 }
 

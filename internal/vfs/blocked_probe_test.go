@@ -18,11 +18,9 @@ import (
 )
 
 // blockedProbeKernel is a kernel before Linux 6.16 that has no request slot for writeback until resumed is closed.
-// Each probe that reaches its timeout of 5 s leaves its threads blocked until then.
 type blockedProbeKernel struct {
 	cachelessKernel
-	resumed           chan struct{}
-	blockedProbeCount *atomic.Int64
+	resumed chan struct{}
 }
 
 func (k blockedProbeKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool {
@@ -30,19 +28,17 @@ func (k blockedProbeKernel) WaitForSuspendedWriteback(context.Context, uint64, [
 	case <-k.resumed:
 		return true
 	case <-time.After(5 * time.Second):
-		k.blockedProbeCount.Add(1)
 		return false
 	}
 }
 
-func TestBlockedWritebackProbesStayBelowTheThreadLimit(t *testing.T) {
+func TestUnlocksReturnWhileWritebackHasNoRequestSlot(t *testing.T) {
 	t.Parallel()
-	// threadsPerProbe is the number of reads that fusefs starts in 5 s, and runtimeThreadLimit the default of debug.SetMaxThreads.
-	const fileCount, threadsPerProbe, runtimeThreadLimit = 200, 12, 10_000
+	const fileCount = 20
 	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 64), t.Context()
-		kernel := blockedProbeKernel{resumed: make(chan struct{}), blockedProbeCount: &atomic.Int64{}}
+		kernel := blockedProbeKernel{resumed: make(chan struct{})}
 		node, request := startNodeWithKernel(t, v, nil, kernel), meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true}
 		var handles []*vfs.Handle
 		for i := range fileCount {
@@ -54,17 +50,19 @@ func TestBlockedWritebackProbesStayBelowTheThreadLimit(t *testing.T) {
 			handles = append(handles, handle)
 		}
 		var unlocks errgroup.Group
+		var returnedCount atomic.Int32
 		for _, handle := range handles {
-			unlocks.Go(func() error { return handle.Unlock(request) }) // It drops the page, as a recall does.
+			unlocks.Go(func() error {
+				defer returnedCount.Add(1)
+				return handle.Unlock(request) // It drops the page, as a recall does.
+			})
 		}
 		time.Sleep(100 * time.Second)
-		threadCount := threadsPerProbe * kernel.blockedProbeCount.Load()
+		if count := returnedCount.Load(); count < fileCount {
+			violation = fmt.Errorf("%d of %d unlocks have returned after 100 s", count, fileCount)
+		}
 		close(kernel.resumed)
 		require.NoError(t, unlocks.Wait())
-		require.NotZero(t, threadCount)
-		if threadCount >= runtimeThreadLimit {
-			violation = fmt.Errorf("the probes of %d files block %d threads, and the runtime's limit is %d", fileCount, threadCount, runtimeThreadLimit)
-		}
 	})
-	knownbug.ExpectViolation(t, "E9", "the probes of .* block", violation)
+	knownbug.ExpectViolation(t, "E9", "unlocks have returned", violation)
 }

@@ -191,9 +191,11 @@ func finishProposals(proposals []*Proposal) (unflushed []*Proposal) {
 }
 
 // flushResponses shares a large group between goroutines, because each socket write takes up to 20 µs.
+// It does not keep the slice, which its owner may fill with running proposals once this returns.
 func flushResponses(proposals []*Proposal) {
 	for ; len(proposals) > maxSerialResponses*3/2; proposals = proposals[maxSerialResponses:] {
-		go flushResponses(proposals[:maxSerialResponses])
+		group := [maxSerialResponses]*Proposal(proposals)
+		go flushResponses(group[:])
 	}
 	for _, proposal := range proposals {
 		proposal.Flush()

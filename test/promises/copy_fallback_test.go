@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"testing"
@@ -45,4 +46,30 @@ func TestCopyAfterARefusedMoveFails(t *testing.T) {
 	require.Equal(t, unix.EIO, unix.Rename(source, existing))
 	require.NoError(t, unix.Removexattr(source, meta.LostWritesXattr))
 	require.NoError(t, testfs.TryOpen(existing, copyFlags), "a copy of an accepted file")
+}
+
+// The copy opens its source first, and then the file to which the link leads.
+func TestCopyAfterARefusedMoveKeepsTheTargetOfALink(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	testfs.WriteFile(t, a+"/source", "")
+	startBufferedWriter(t, a+"/source")
+	cluster.GetNode(0).Kill()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	source, outside := b+"/source", t.TempDir()+"/outside"
+	for index, target := range []string{b + "/target", b + "/absent", outside} {
+		link := fmt.Sprint(b, "/link", index)
+		require.NoError(t, os.Symlink(target, link))
+		require.Equal(t, unix.EIO, unix.Rename(source, link))
+		require.NoError(t, testfs.TryOpen(b+"/target", unix.O_RDONLY), "another file")
+		require.ErrorIs(t, testfs.TryOpen(source, unix.O_RDONLY), unix.EIO)
+		require.NoError(t, testfs.TryOpen(source, unix.O_RDONLY), "a repeated copy")
+		if target != outside { // A program can have opened the source before its rename.
+			require.Equal(t, unix.EIO, unix.Rename(source, link))
+			require.ErrorIs(t, testfs.TryOpen(link, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC), unix.EIO)
+		}
+	}
+	testfs.RequireContent(t, b+"/target", "old")
+	testfs.RequireMissing(t, b+"/absent")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/permission"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -219,8 +220,9 @@ func (o *operations) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, de
 		return 0, toStatus(err)
 	}
 	var names strings.Builder
+	caller := permission.NewCaller(o.server.proc, header.Caller)
 	for _, xattr := range xattrs {
-		if header.Uid == 0 || !strings.HasPrefix(xattr.Name, "trusted.") {
+		if caller.MayListXattr(xattr.Name) {
 			names.WriteString(xattr.Name + "\x00")
 		}
 	}

@@ -3,13 +3,12 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/permission"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -53,7 +52,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	var attributes vfs.Attributes
 	var err error
 	if o.server.retryingThreads.Get(in.Pid) != nil {
-		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags, requestGroups)
+		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags, permission.NewCaller(o.server.proc, in.Caller, requestGroups...))
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() {})
 	}
@@ -64,15 +63,15 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 }
 
 // createOrOpen opens the file that another node created since the kernel's lookup, unless flags has
-// O_EXCL. The kernel checks nothing on a file that it believes it has created, and has no retry left.
-func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, options vfs.OpenOptions, flags uint32, requestGroups []uint32) (*vfs.Handle, vfs.Attributes, error) {
+// O_EXCL. The kernel checks no mode of a file that it believes it has created, and has no retry left.
+func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, options vfs.OpenOptions, flags uint32, caller *permission.Caller) (*vfs.Handle, vfs.Attributes, error) {
 	for {
 		handle, attributes, err := o.fs.Create(ctx, request, options)
 		if !errors.Is(err, syscall.EEXIST) || flags&syscall.O_EXCL != 0 {
 			return handle, attributes, err
 		}
 		if attributes, err = o.fs.Lookup(ctx, request.Parent, request.Name); err == nil {
-			err = o.server.checkOpenPermission(&attributes, request.Caller, flags, requestGroups)
+			err = o.checkOpenPermission(ctx, request.Parent, &attributes, caller, flags)
 		}
 		if err == nil {
 			handle, err = o.openInode(ctx, attributes.Inode, options)
@@ -83,13 +82,9 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 	}
 }
 
-// checkOpenPermission repeats the kernel's check of an open. For a caller whose groups it cannot read, it allows only what
-// any superset of requestGroups would allow.
-func (s *Server) checkOpenPermission(file *vfs.Attributes, caller vfs.Caller, flags uint32, requestGroups []uint32) error {
-	required := [...]uint32{syscall.O_RDONLY: 4, syscall.O_WRONLY: 2, syscall.O_RDWR: 6, syscall.O_ACCMODE: 6}[flags&syscall.O_ACCMODE]
-	if flags&syscall.O_TRUNC != 0 {
-		required |= 2
-	}
+// checkOpenPermission repeats all of the kernel's checks of an open that finds file in the directory parent. The kernel
+// makes some of them even for a created file, but only after the truncation.
+func (o *operations) checkOpenPermission(ctx context.Context, parent uint64, file *vfs.Attributes, caller *permission.Caller, flags uint32) error {
 	switch file.Mode & syscall.S_IFMT {
 	case syscall.S_IFREG:
 	case syscall.S_IFDIR:
@@ -97,11 +92,9 @@ func (s *Server) checkOpenPermission(file *vfs.Attributes, caller vfs.Caller, fl
 	default:
 		return syscall.EEXIST
 	}
-	groups, areGroupsKnown := s.proc.ListGroups(caller.PID)
-	credentials := fuse.Caller{Owner: fuse.Owner{Uid: caller.UID, Gid: caller.GID}, Pid: caller.PID}
-	if file.GrantsAccess(caller.UID, slices.Concat(groups, requestGroups, []uint32{caller.GID}), !areGroupsKnown, required) ||
-		(s.isPrivileged(credentials, unix.CAP_DAC_OVERRIDE, file.UID) && (caller.UID == 0 || s.proc.MapsGroup(caller.PID, file.GID))) {
-		return nil
+	directory, err := o.fs.GetNeededAttributes(ctx, parent, func() bool { return false })
+	if err != nil {
+		return err
 	}
-	return syscall.EACCES
+	return caller.CheckOpen(directory.GetPermissions(), file.GetPermissions(), flags)
 }

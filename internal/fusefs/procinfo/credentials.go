@@ -42,17 +42,46 @@ func (r *Reader) mapsID(thread uint32, file string, id uint32) bool {
 	return false
 }
 
-// ListGroups returns the supplementary groups of thread, as ids of this process's user namespace.
-func (r *Reader) ListGroups(thread uint32) (groups []uint32, isKnown bool) {
+// SharesUserNamespace reports whether thread is in the user namespace of this process.
+func (r *Reader) SharesUserNamespace(thread uint32) bool {
+	own, err := os.Readlink(r.root + "/self/ns/user")
+	if errors.Is(err, os.ErrNotExist) { // The kernel has no user namespaces.
+		return r.ReadName(thread) != ""
+	}
+	other, _ := os.Readlink(r.getThreadPath(thread, "ns/user"))
+	return err == nil && other == own
+}
+
+// Credentials are a thread's own. The ids are those of this process's user namespace.
+type Credentials struct {
+	FileSystemUID uint32
+	// Groups has the supplementary groups.
+	Groups []uint32
+	// Capabilities is the effective set, in the thread's own user namespace.
+	Capabilities uint64
+}
+
+// ReadCredentials reads all fields at one instant.
+func (r *Reader) ReadCredentials(thread uint32) (credentials Credentials, isKnown bool) {
 	content, _ := r.readThreadFile(thread, "status")
-	_, rest, isKnown := strings.Cut(content, "\nGroups:")
+	users, areUsersKnown := parseIDs(content, "Uid")
+	groups, areGroupsKnown := parseIDs(content, "Groups")
+	capabilities, areCapabilitiesKnown := parseField(content, "CapEff", "%x")
+	if !areUsersKnown || len(users) != 4 || !areGroupsKnown || !areCapabilitiesKnown {
+		return Credentials{}, false
+	}
+	return Credentials{FileSystemUID: users[3], Groups: groups, Capabilities: capabilities}, true
+}
+
+func parseIDs(status, name string) (ids []uint32, isKnown bool) {
+	_, rest, isKnown := strings.Cut(status, "\n"+name+":")
 	line, _, _ := strings.Cut(rest, "\n")
 	for field := range strings.FieldsSeq(line) {
-		group, err := strconv.ParseUint(field, 10, 32)
+		id, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {
 			return nil, false
 		}
-		groups = append(groups, uint32(group))
+		ids = append(ids, uint32(id))
 	}
-	return groups, isKnown
+	return ids, isKnown
 }

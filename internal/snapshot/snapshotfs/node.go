@@ -18,6 +18,7 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/permission"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -182,10 +183,11 @@ func (n *node) Getxattr(_ context.Context, name string, destination []byte) (uin
 }
 
 func (n *node) Listxattr(ctx context.Context, destination []byte) (uint32, syscall.Errno) {
-	caller, _ := fuse.FromContext(ctx)
+	request, _ := fuse.FromContext(ctx)
+	caller := permission.NewCaller(procinfo.Host, *request)
 	var names strings.Builder
 	for _, xattr := range n.record.Xattrs {
-		if caller.Uid == 0 || !strings.HasPrefix(xattr.Name, "trusted.") {
+		if caller.MayListXattr(xattr.Name) {
 			names.WriteString(xattr.Name + "\x00")
 		}
 	}

@@ -30,7 +30,12 @@ type Attributes struct {
 
 // GrantsAccess is acl.Permissions.GrantsAccess.
 func (a *Attributes) GrantsAccess(uid uint32, groups []uint32, mayHaveOtherGroups bool, required uint32) bool {
-	return acl.Permissions{Mode: a.Mode, UID: a.UID, GID: a.GID, ACL: a.ACL}.GrantsAccess(uid, groups, mayHaveOtherGroups, required)
+	return a.GetPermissions().GrantsAccess(uid, groups, mayHaveOtherGroups, required)
+}
+
+// GetPermissions returns the fields that decide access.
+func (a *Attributes) GetPermissions() acl.Permissions {
+	return acl.Permissions{Mode: a.Mode, UID: a.UID, GID: a.GID, ACL: a.ACL}
 }
 
 // GetAttributesOf omits shared appends and the times from changes of entries.

@@ -189,14 +189,21 @@ func (s *Server) confirmWrite(ctx context.Context, admission *vfs.Admission, thr
 		admission.End()
 		*admission, err = vfs.Admission{}, kv.ErrFenced
 	}
-	if !errors.Is(err, kv.ErrFenced) || errors.Is(err, errHolderAlive) || s.state == nil {
-		return err
+	if errors.Is(err, kv.ErrFenced) && !errors.Is(err, errHolderAlive) {
+		s.waitForHolderVerdict(thread)
+	}
+	return err
+}
+
+// waitForHolderVerdict returns once thread has been killed for a lost lock, or will not be.
+func (s *Server) waitForHolderVerdict(thread uint32) {
+	if s.state == nil {
+		return
 	}
 	l := &s.lostLocks
 	l.killer.WaitUnlessStalled(verdictTimeout, func() bool {
 		return l.killer.IsKilled(thread) || len(s.state.ListLockedFiles()) == 0 || (s.operations.fs.CheckHealth() == nil && l.searchCount.Load() == 0)
 	})
-	return err
 }
 
 // checkCaller refuses a possible holder of a lost lock of this mount or an earlier one.

@@ -5,6 +5,7 @@
 //
 //   - The write that completes a transaction in the log is synchronous.
 //   - An index that may have lost stores gets the state in which a crashed writer leaves it. SQLite then rebuilds it from the log.
+//     The exception is a log from which that rebuild would discard commits.
 //
 // Its types are lock-free, and their zero values are ready.
 package sqlitewal

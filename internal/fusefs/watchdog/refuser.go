@@ -57,6 +57,14 @@ func (f *refuser) answer(connection *transport.Clone, r transport.Request) {
 			refuse()
 		}()
 		return
+	case transport.OpSetLock, transport.OpSetLockWait: // A holder that ignores the error of its unlock would report its changes as saved.
+		f.heldCount.Add(1)
+		go func() {
+			defer f.heldCount.Add(-1)
+			waitUnlessKilled(f.holdersKilled, header)
+			refuse()
+		}()
+		return
 	}
 	file, kind, sufficientKind := f.findRequiredMark(r)
 	if kind <= file.Exposure.Committed {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/sqlitewal"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -68,6 +69,8 @@ type File struct {
 	invalidator atomic.Uint32
 	// updating is held without any other lock.
 	updating sync.RWMutex
+	// indexCheck outlasts the locks of the file.
+	indexCheck sqlitewal.IndexCheck
 }
 
 // NoteVersions compares two versions of an inode, in either order. known may be nil.
@@ -230,12 +233,17 @@ func (n *File) TryStartInvalidatingCall(thread uint32) bool {
 // classify describes the request that the caller serves. After an error, the request must fail.
 func (m *Manager) UpdateKernelCopy(ctx context.Context, n *File, file *metacache.Attributes, classify func() AttributeUse, update func(KernelUpdate) (bool, error)) error {
 	permissions, size, invalidator := n.changedPermissions.Load(), n.changedSize.Load(), n.invalidator.Load()
-	if size == nil && (permissions == nil || invalidator == 0) {
+	if size == nil && permissions == nil {
+		return nil
+	}
+	// Any open file can have ignored replies: this node discards them too, to protect the size.
+	isOpen := n.content.IsOpen()
+	if size == nil && !isOpen {
 		return nil
 	}
 	use, thread := classify(), max(invalidator, 1)-1
-	isOpen, includesSize := n.content.IsOpen(), size != nil && use != UseWithoutSize
-	if use == UseInUpdate || (!includesSize && (permissions == nil || invalidator == 0 || !isOpen)) {
+	includesSize := size != nil && use != UseWithoutSize
+	if use == UseInUpdate || (!includesSize && (permissions == nil || !isOpen)) {
 		return nil
 	} else if includesSize && use == UseInStat {
 		if err := m.waitForAttributeReply(ctx, n, thread); err != nil {

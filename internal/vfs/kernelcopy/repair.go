@@ -1,23 +1,24 @@
 package kernelcopy
 
-import "github.com/leasefs/leasefs/internal/sqlitewal"
+import (
+	"io"
+
+	"github.com/leasefs/leasefs/internal/sqlitewal"
+)
 
 // repairState follows a mapped file that has lost stores, and that its program rebuilds if the content shows a crash.
 type repairState struct{ index sqlitewal.IndexRecovery }
 
-// Repair is the change to one fill that shows that crash. The zero value changes nothing.
-type Repair struct{ invalidatesIndex bool }
-
-// StartRepair precedes a fill at offset of the file name. It calls hasLostWrites only if a program could rebuild that file.
-func (r *repairState) StartRepair(name string, offset uint64, hasLostWrites func() bool) Repair {
-	return Repair{r.index.Start(name, offset, hasLostWrites)}
+// StartRepair precedes a fill at offset of the file name, and reports whether that needs RepairFill. It calls hasLostWrites only
+// if a program could rebuild that file.
+func (r *repairState) StartRepair(name string, offset uint64, hasLostWrites func() bool) bool {
+	return r.index.Start(name, offset, hasLostWrites)
 }
 
-// Apply changes the data of the fill.
-func (r Repair) Apply(data []byte) {
-	if r.invalidatesIndex {
-		sqlitewal.InvalidateIndex(data)
-	}
+// RepairFill changes data, the first pages of the file name, so that they show the crash, unless the rebuild would lose data.
+// openSibling is called at most once, for another name of the same directory.
+func (n *File) RepairFill(name string, data []byte, content io.ReaderAt, openSibling func(name string) (io.ReaderAt, error)) error {
+	return n.indexCheck.InvalidateUnlessNeeded(name, data, content, openSibling)
 }
 
 // CancelRepair follows another loss of writes.

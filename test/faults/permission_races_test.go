@@ -35,23 +35,24 @@ func createOwnedFile(path string, uid int, mode uint32) error {
 }
 
 // occupyNameDuringCreates makes both CREATE requests of an open on n find the file at source under the name of target, and
-// the lookup between them find nothing.
+// the lookup between them find nothing. Each request sends a commit, which fails, and then reads the name.
 func occupyNameDuringCreates(t *testing.T, n *node, name, source, target string) (finish func()) {
 	var mutex sync.Mutex
-	commits := map[string]bool{} // A node repeats a commit after a timeout.
-	remove := n.proxy.InterceptCommits(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+	commits, isOccupied := map[string]bool{}, false // A node repeats a commit after a timeout.
+	remove := n.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		if !mentionsName(request, name) {
 			return send(ctx)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if commits[request.String()] || len(commits) == 2 {
-			return send(ctx)
+		isCommit := proxy.HasWrite(request)
+		if isCommit && !commits[request.String()] && len(commits) < 2 && !isOccupied {
+			commits[request.String()], isOccupied = true, true
+			assert.NoError(t, unix.Rename(source, target))
 		}
-		commits[request.String()] = true
-		assert.NoError(t, unix.Rename(source, target))
-		response, err := send(context.WithoutCancel(ctx))
-		if len(commits) == 1 {
+		response, err := send(ctx)
+		if err == nil && !isCommit && isOccupied && len(commits) == 1 {
+			isOccupied = false
 			assert.NoError(t, unix.Rename(target, source))
 		}
 		return response, err

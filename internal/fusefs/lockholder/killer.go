@@ -9,7 +9,8 @@
 //     has no other description. That also applies to a descriptor that cannot be duplicated.
 //   - A descendant's parent id is that of a process which is to be killed, and has not been reaped.
 //
-// While a locked description outlasts its proven holders, any process that maps its inode may have it. Such a process and its descendants
+// While a locked description outlasts its proven holders, any process that maps its inode may have it. So may one with a descriptor of
+// it, or one that cannot be duplicated, and its requester while a socket of that has queued descriptors. Such a process and its descendants
 // are killed if they can store to a mapping, and otherwise refused every change and writable open.
 //
 // Proofs need a live connection. Predecessors covers the locks of earlier mounts, for which no Killer has finished.
@@ -77,6 +78,8 @@ type Killer struct {
 	unreleasedFiles     []mountstate.File
 	hasUnreleasedFiles  atomic.Bool
 	finishedSearchCount atomic.Uint64
+	// exitingCount is the number of killed processes that have not exited.
+	exitingCount atomic.Int32
 }
 
 // Attach prepares the Killer of the process node, or of its watchdog. Every request of connection must pass TryAnswer.
@@ -194,13 +197,17 @@ func (k *Killer) kill(v *victim) error {
 		k.killedThreads[thread] = true
 	}
 	k.hasRefusals.Store(true)
+	k.exitingCount.Add(1)
 	go k.forgetAfterExit(v, threads)
 	return err
 }
 
 func (k *Killer) forgetAfterExit(v *victim, threads []uint32) {
 	defer unix.Close(v.pidfd)
-	for !v.hasExited() || k.connection.HasRequestsOfExitedCallers() {
+	for !v.hasExited() {
+		time.Sleep(exitPollInterval)
+	}
+	for k.exitingCount.Add(-1); k.connection.HasRequestsOfExitedCallers(); {
 		_ = wait.Sleep(context.Background(), exitPollInterval) // The context does not end.
 	}
 	k.mutex.Lock()

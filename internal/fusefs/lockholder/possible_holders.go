@@ -3,6 +3,7 @@ package lockholder
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
@@ -10,8 +11,12 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// releaseTimeout lets the killed holders exit. The release of their description then shows that no other process had it.
-const releaseTimeout = 500 * time.Millisecond
+const (
+	// releaseTimeout follows the exit of the killed holders. The release of their description then shows that no other process had it.
+	releaseTimeout = 500 * time.Millisecond
+	// exitTimeout is for a killed process that is frozen, or waits for a page fill that the search delays.
+	exitTimeout = 10 * time.Second
+)
 
 // MappableFile is an open file description through which a process can store to a shared mapping.
 type MappableFile struct {
@@ -27,33 +32,33 @@ func (k *Killer) KillPossibleHolders(mappable []MappableFile) error {
 	if len(files) == 0 || len(mappable) == 0 {
 		return nil
 	}
-	s, deadline, mappedByProcess := k.newSearch(files), wait.GetBootTime()+releaseTimeout, map[uint32][]uint64{}
-	findMappedLock := func(process uint32) (*mountstate.File, error) {
+	waitForRelease, lockByProcess := sync.OnceFunc(func() { k.waitForRelease(files, releaseTimeout) }), map[uint32]*mountstate.File{}
+	findInheritedLock := func(process uint32) (*mountstate.File, error) {
 		for _, ancestor := range procinfo.Host.ListLineage(process) {
-			mapped, isKnown := mappedByProcess[ancestor]
-			if !isKnown {
+			file, isKnown := lockByProcess[ancestor]
+			if !isKnown || (file != nil && !k.state.IsOpen(*file)) {
 				var err error
-				if mapped, err = k.listMappedInodes(ancestor, s.inodes); err != nil {
+				if file, err = k.findPossibleLock(ancestor, files); err != nil {
 					return nil, err
 				}
-				mappedByProcess[ancestor] = mapped
+				lockByProcess[ancestor] = file
 			}
-			if index := slices.IndexFunc(files, func(file mountstate.File) bool { return slices.Contains(mapped, file.Inode) && k.state.IsOpen(file) }); index >= 0 {
-				return &files[index], nil
+			if file != nil {
+				return file, nil
 			}
 		}
 		return nil, nil
 	}
-	return s.killHolders(func(process uint32) (*mountstate.File, error) {
+	return k.newSearch(files).killHolders(func(process uint32) (*mountstate.File, error) {
 		if k.IsKilled(process) || !slices.ContainsFunc(files, k.state.IsOpen) {
 			return nil, nil
-		} else if file, err := findMappedLock(process); file == nil || err != nil {
+		} else if file, err := findInheritedLock(process); file == nil || err != nil {
 			return nil, err
 		} else if canStore, err := k.canStore(process, mappable); !canStore || err != nil {
 			return nil, err
 		}
-		k.waitForRelease(files, deadline)
-		return findMappedLock(process)
+		waitForRelease()
+		return findInheritedLock(process)
 	})
 }
 
@@ -76,24 +81,29 @@ func (k *Killer) canStore(process uint32, mappable []MappableFile) (bool, error)
 	return procinfo.Host.HasWritableMapping(process, k.state.GetDevice())
 }
 
-func (k *Killer) waitForRelease(files []mountstate.File, deadline time.Duration) {
-	for slices.ContainsFunc(files, k.state.IsOpen) && wait.GetBootTime() < deadline {
+// waitForRelease starts timeout once all killed processes have exited. The kernel frees their memory before it closes their files.
+func (k *Killer) waitForRelease(files []mountstate.File, timeout time.Duration) {
+	start := wait.GetBootTime()
+	for exitedAt := start; slices.ContainsFunc(files, k.state.IsOpen) && wait.GetBootTime() < exitedAt+timeout; {
+		if k.exitingCount.Load() > 0 {
+			exitedAt = min(wait.GetBootTime(), start+exitTimeout)
+		}
 		_ = wait.Sleep(context.Background(), verdictPollInterval) // The context does not end.
 	}
 }
 
 // ForgetUnheldLocks follows KillMappingHolders after the end of the node, which may have read a release that it has not recorded. It leaves
-// the next mount only the locks that a living process may keep through a mapping.
+// the next mount only the locks that a living process may keep.
 func (k *Killer) ForgetUnheldLocks() error {
 	if k.IsInitAHolder() || k.isReadOnly() {
 		return nil
 	}
-	k.waitForRelease(k.listUnreleased(), wait.GetBootTime()+2*releaseTimeout)
+	k.waitForRelease(k.listUnreleased(), 2*releaseTimeout)
 	for _, file := range k.listUnreleased() {
 		processes, err := procinfo.Host.ListAllProcesses()
 		if err != nil {
 			return err
-		} else if process, err := k.findMapper(processes, []mountstate.File{file}); err != nil {
+		} else if process, err := k.findPossibleHolder(processes, []mountstate.File{file}); err != nil {
 			return err
 		} else if process == 0 {
 			k.state.GetEntry(file).SetLocks(nil)

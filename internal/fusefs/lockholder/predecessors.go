@@ -71,11 +71,11 @@ func (p *Predecessors) CheckCaller(ctx context.Context, thread uint32) error {
 	for _, state := range states {
 		for {
 			isOrphaned := state.IsOrphaned()
-			if process, err := findPossibleHolder(thread, state, isOrphaned); err != nil {
+			if process, err := findPossibleHolder(thread, state, isOrphaned); err != nil && !errors.Is(err, procinfo.ErrBlocked) {
 				return err
 			} else if process == 0 {
 				break
-			} else if isOrphaned || wait.GetBootTime() > deadline {
+			} else if (isOrphaned && err == nil) || wait.GetBootTime() > deadline {
 				slog.Warn("refused a change, because its caller or an ancestor has a locked file of a dead or paused earlier mount open", "pid", process)
 				return ErrPossibleHolder
 			} else if err := wait.Sleep(ctx, verdictPollInterval); err != nil {
@@ -99,11 +99,13 @@ func findPossibleHolder(thread uint32, state *mountstate.State, isOrphaned bool)
 	return 0, nil
 }
 
-// findProcessWithFiles returns one of processes that has the inode of one of files open or mapped, or 0.
+// findProcessWithFiles returns one of processes that has the inode of one of files open or mapped, or may have it in a socket, or 0.
 func findProcessWithFiles(processes []uint32, state *mountstate.State, files []mountstate.File) (uint32, error) {
 	inodes := collectInodes(files)
 	for _, process := range processes {
-		if open, err := procinfo.Host.ListOpenFiles(process, state.GetDevice(), inodes); len(open) > 0 || err != nil {
+		if file, err := findQueuedLock(process, files); file != nil || err != nil {
+			return process, err
+		} else if open, err := procinfo.Host.ListOpenFiles(process, state.GetDevice(), inodes); len(open) > 0 || err != nil {
 			return process, err
 		} else if mapped, err := procinfo.Host.ListMappedInodes(process, state.GetDevice(), inodes); len(mapped) > 0 || err != nil {
 			return process, err

@@ -11,10 +11,11 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 	"github.com/leasefs/leasefs/internal/fusefs/isolation"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
-// errNoDuplicate means that the main thread of the process has exited, or that a security policy forbids pidfd_getfd.
+// errNoDuplicate means that the main thread lacks the descriptor's table before Linux 6.9, or that a security policy forbids pidfd_getfd.
 var errNoDuplicate = errors.New("the descriptor cannot be duplicated")
 
 // Prober finds the FUSE handle of another process's descriptor, which /proc does not show.
@@ -30,26 +31,31 @@ type probe struct {
 	isAnswered atomic.Bool
 }
 
-// findHandle reports false if the descriptor has been closed, or belongs to another mount by now.
-func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKnown bool, _ error) {
-	finished := make(chan error)
+// findHandle reports false if the descriptor has been closed, or belongs to another mount by now. An execve of process can give procinfo.ErrBlocked.
+func (p *Prober) findHandle(process uint32, file procinfo.OpenFile) (handle uint64, isKnown bool, _ error) {
+	if _, state := procinfo.Host.SampleCall(file.Thread); state == procinfo.InExecve { // Each repetition would block another thread.
+		return 0, false, procinfo.ErrBlocked
+	}
+	type result struct {
+		handle  uint64
+		isKnown bool
+		err     error
+	}
+	results := make(chan result, 2)
 	isolation.RunOnDisposableThread(func() {
-		if err := isolation.DetachDescriptors(); err != nil {
-			finished <- err
-			return
+		var duplicate int
+		err := isolation.DetachDescriptors()
+		if err == nil {
+			procinfo.RunBlockingCall(func() { duplicate, err = duplicateDescriptor(process, file) }, func() { results <- result{err: procinfo.ErrBlocked} })
 		}
-		duplicate, err := duplicateDescriptor(process, descriptor)
 		if err != nil {
-			finished <- err
+			results <- result{err: err}
 			return
 		}
-		p.ProbeAndClose(duplicate, func(found uint64, isFound bool) {
-			handle, isKnown = found, isFound
-			finished <- nil
-		})
+		p.ProbeAndClose(duplicate, func(handle uint64, isKnown bool) { results <- result{handle, isKnown, nil} })
 	})
-	err := <-finished
-	return handle, isKnown, err
+	first := <-results
+	return first.handle, first.isKnown, first.err
 }
 
 // ProbeAndClose requires a thread with a descriptor table of its own. It passes the FUSE handle of duplicate to report, and then closes
@@ -78,18 +84,14 @@ func DuplicateThreadDescriptor(process, thread uint32, descriptor int) (duplicat
 		pidfd, err = unix.PidfdOpen(int(process), 0)
 	}
 	if err != nil {
-		return 0, errNoDuplicate
+		return 0, errors.Join(errNoDuplicate, err)
 	}
 	defer unix.Close(pidfd)
 	return unix.PidfdGetfd(pidfd, descriptor, 0)
 }
 
-func duplicateDescriptor(process uint32, descriptor int) (int, error) {
-	pidfd, err := unix.PidfdOpen(int(process), 0)
-	if err == nil {
-		defer unix.Close(pidfd)
-		descriptor, err = unix.PidfdGetfd(pidfd, descriptor, 0)
-	}
+func duplicateDescriptor(process uint32, file procinfo.OpenFile) (int, error) {
+	descriptor, err := DuplicateThreadDescriptor(process, file.Thread, file.Descriptor)
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
 		return 0, os.NewSyscallError("pidfd_getfd", err)
 	} else if err != nil {

@@ -31,6 +31,8 @@ type search struct {
 	isInspected map[uint32]bool
 	children    map[uint32][]uint32
 	victims     map[uint32]*victim
+	// blockedErr is the failure of an inspection that an execve has blocked. It delays the kill of no other holder.
+	blockedErr error
 }
 
 func (k *Killer) newSearch(files []mountstate.File) *search {
@@ -85,7 +87,7 @@ func (s *search) killHolders(findLock lockFinder) error {
 			}
 		}
 		if err != nil || len(victims) == 0 {
-			return err
+			return cmp.Or(err, s.blockedErr)
 		}
 	}
 }
@@ -98,7 +100,9 @@ func (s *search) inspectNewProcesses(findLock lockFinder) error {
 			return err
 		}
 		for _, process := range processes {
-			if err := s.inspectProcess(process, findLock); err != nil {
+			if err := s.inspectProcess(process, findLock); errors.Is(err, procinfo.ErrBlocked) {
+				s.blockedErr = fmt.Errorf("inspect process %d: %w", process, err)
+			} else if err != nil {
 				return fmt.Errorf("inspect process %d: %w", process, err)
 			}
 		}
@@ -109,7 +113,7 @@ func (s *search) inspectNewProcesses(findLock lockFinder) error {
 // inspectProcess omits this process and the node. So their children, such as the watchdog, do not count as descendants of a holder.
 // It also omits the children of package childcall, one of which has each probe's duplicate until it has closed that.
 func (s *search) inspectProcess(process uint32, findLock lockFinder) error {
-	if s.isInspected[process] = true; int(process) == os.Getpid() || int(process) == s.sparedProcess || childcall.ResolveThread(process) != process {
+	if s.isInspected[process] = true; s.isOwnProcess(process) {
 		return nil
 	}
 	parent, err := procinfo.Host.ReadParent(process)
@@ -127,6 +131,10 @@ func (s *search) inspectProcess(process uint32, findLock lockFinder) error {
 		}
 		return &victim{holder: process, file: *file}, nil
 	})
+}
+
+func (k *Killer) isOwnProcess(process uint32) bool {
+	return int(process) == os.Getpid() || int(process) == k.sparedProcess || childcall.ResolveThread(process) != process
 }
 
 // addIfProven opens the pidfd before it calls prove. If the id is reused after that, the signal reaches nobody.
@@ -196,7 +204,7 @@ func (s *search) findLockByDescriptor(process uint32) (*mountstate.File, error) 
 	}
 	var found *mountstate.File
 	for _, open := range openFiles {
-		handle, isKnown, err := s.findHandle(process, open.Descriptor)
+		handle, isKnown, err := s.findHandle(process, open)
 		var file *mountstate.File
 		switch index := slices.IndexFunc(s.files, func(file mountstate.File) bool { return file.Handle == handle }); {
 		case errors.Is(err, errNoDuplicate):

@@ -56,6 +56,11 @@ func (r *Reader) PollCall(ctx context.Context, thread uint32, maxRunTime time.Du
 	return r.sampleUntilBlocked(ctx, thread, maxRunTime, false)
 }
 
+// SampleCall is PollCall without a repetition.
+func (r *Reader) SampleCall(thread uint32) (Call, ThreadState) {
+	return r.sampleCall(context.Background(), thread, false)
+}
+
 func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTime time.Duration, awaitsReply bool) (Call, ThreadState) {
 	meter := runTimeMeter{reader: r, thread: thread}
 	for attempt := 0; ; attempt++ {

@@ -6,13 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ListUsedNodes returns the FUSE node ids on device that process has as a descriptor, working directory or root. That sends no request.
-// With includesMounts it also resolves their mount points, which can.
+// ListUsedNodes returns the FUSE node ids on device that process has as a descriptor, working directory or root. That sends no request,
+// and omits a process whose execve blocks it. With includesMounts it also resolves their mount points, which can.
 func (r *Reader) ListUsedNodes(process uint32, device uint64, includesMounts bool) (nodes []uint64) {
-	paths := r.listReferences(process)
 	if includesMounts {
-		paths = r.ListStartingPaths(process, device)
+		return readNodeIDs(r.ListStartingPaths(process, device), device)
 	}
+	nodes, _ = inspectUnlessBlocked(r, process, func() ([]uint64, error) { return readNodeIDs(r.listReferences(process), device), nil })
+	return nodes
+}
+
+func readNodeIDs(paths []string, device uint64) (nodes []uint64) {
 	for _, path := range paths {
 		if node := readNodeID(path, device); node != 0 {
 			nodes = append(nodes, node)

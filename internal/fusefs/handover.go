@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -12,13 +13,15 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// A handover runs Suspend and Export on the old Server, Import on the new one, Dismiss on the old one, and Activate and Serve on the new one.
-// Until Dismiss, only the old watchdog acts on the end of its node. After Activate, only the new one does.
+// A handover runs Suspend and Export on the old Server, Import on the new one, OfferConnection on the old one, AcceptConnection, Activate
+// and Serve on the new one, and Dismiss on the old one. Until AcceptConnection, only the old watchdog acts on the end of its node, and then only the new one.
 
 // State is what the kernel expects a Server to know. The process that reads it may run a later release, so the zero value of a new field must be safe.
 type State struct {
-	Connection  transport.ConnectionState
-	MountPoint  string
+	Connection transport.ConnectionState
+	MountPoint string
+	// StatePath is the file of the mountstate.State.
+	StatePath   string
 	Directories nodeid.State
 	// FileLookupCounts is keyed by node id.
 	FileLookupCounts map[uint64]uint64
@@ -119,7 +122,7 @@ func (s *Server) DuplicateDescriptors() (transport.Descriptors, error) {
 func (s *Server) Export() *State {
 	o := s.operations
 	state := &State{
-		Connection: s.device.Export(), MountPoint: s.mountPoint, Directories: s.directories.Export(),
+		Connection: s.device.Export(), MountPoint: s.mountPoint, StatePath: s.state.GetFile().Name(), Directories: s.directories.Export(),
 		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{},
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
 		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
@@ -144,7 +147,7 @@ func (s *Server) Export() *State {
 }
 
 // Import replaces Mount, for the connection of another Server. It takes ownership of descriptors, and changes nothing outside this
-// process until Activate. After an error, or instead of Activate, the caller must call Dismiss.
+// process until AcceptConnection. After an error of either, or instead of the latter, the caller must call Dismiss.
 func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, state *State, options []string) error {
 	s.device = transport.Import(descriptors, state.Connection, fs.GetMemoryLimit()/requestMemoryShare)
 	if err := s.checkCallerAccess(); err != nil {
@@ -207,10 +210,27 @@ func (s *Server) importHandles(state *State) error {
 	return nil
 }
 
-// Activate follows the Dismiss of the old Server. Serve must follow even after an error, which has the effect of a fence. refreshKernel needs Serve.
+// OfferConnection lets another Server call AcceptConnection. Until that has, the end of this process or Close has the effect of a crash.
+func (s *Server) OfferConnection() {
+	s.state.Offer()
+	// A raise that lasts has set its size, and waits for a page that only the other Server can fill.
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	defer cancel()
+	_ = waitForIdleness(ctx, func() bool { return s.state.GetSizeRaiseCount()%2 == 0 })
+}
+
+// AcceptConnection follows the OfferConnection of the Server that has exported state.
+func (s *Server) AcceptConnection(state *State) error {
+	isAccepted, err := s.state.TrySucceed(state.StatePath)
+	if err == nil && !isAccepted {
+		return errors.New("the old process has ended, and its watchdog has taken the connection over")
+	}
+	return err
+}
+
+// Activate follows AcceptConnection. Serve must follow even after an error, which has the effect of a fence. refreshKernel needs Serve.
 // hasRaisedSizes is the old Server's HasRaisedSizes.
 func (s *Server) Activate(ctx context.Context, hasRaisedSizes bool) (refreshKernel func(context.Context) error, err error) {
-	s.state.SetStandby(false)
 	refreshKernel, err = s.operations.fs.AdoptHandles(ctx)
 	for _, file := range s.operations.files.list() {
 		if file.ObserveExposure(&file.state); hasRaisedSizes {
@@ -221,7 +241,7 @@ func (s *Server) Activate(ctx context.Context, hasRaisedSizes bool) (refreshKern
 	return refreshKernel, err
 }
 
-// HasRaisedSizes follows Dismiss. It reports whether a watchdog may have left a raised size in the kernel.
+// HasRaisedSizes follows OfferConnection. It reports whether a watchdog may have left a raised size in the kernel.
 func (s *Server) HasRaisedSizes() bool {
 	return s.state.GetSizeRaiseCount() > 0 || s.sizeRaises.isInherited.Load()
 }
@@ -231,10 +251,6 @@ func (s *Server) Dismiss() (finish func() error) {
 	if s.state != nil {
 		s.state.SetStandby(true)
 		s.state.Discard()
-		// A raise that lasts has set its size, and waits for a page that only the other Server can fill.
-		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
-		defer cancel()
-		_ = waitForIdleness(ctx, func() bool { return s.state.GetSizeRaiseCount()%2 == 0 })
 	}
 	return s.Close
 }

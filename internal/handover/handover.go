@@ -5,8 +5,8 @@
 //	                                     Reads its settings, opens the disk and the store: Prepared
 //	Becomes idle, retires: the Offer
 //	                                     Joins the volume, imports the state: Joined
-//	Dismisses its watchdog: Commit
-//	                                     Takes over locks and entries, serves: Serving
+//	Offers the connection: Commit
+//	                                     Accepts it, takes over locks and entries, serves: Serving
 //	Leaves the volume, exits
 //
 // Until Commit the new process has changed nothing of the old one's, so that can kill it and go on.

@@ -36,6 +36,7 @@ const (
 	BeforeFenceRecord     Name = "before-fence-record"
 	BeforeSuccessorJoin   Name = "before-successor-join"
 	AfterSuccessorJoin    Name = "after-successor-join"
+	AfterHandoverCommit   Name = "after-handover-commit"
 	BeforeBroadcastUpdate Name = "before-broadcast-update"
 	BeforeStripeLabels    Name = "before-stripe-labels"
 	BeforeInodeLockProbe  Name = "before-inode-lock-probe"

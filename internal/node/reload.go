@@ -94,7 +94,7 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 		successor.Kill()
 		return e.resumeAfterFailure(ctx, current, offer, leave, err)
 	}
-	finish := current.server.Dismiss()
+	current.server.OfferConnection()
 	e.config.HandOver(successor.GetPID())
 	adoptionContext, cancel := context.WithTimeout(context.Background(), adoptionTimeout)
 	defer cancel()
@@ -104,8 +104,13 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 	if err != nil {
 		successor.Kill()
 		time.Sleep(orphanedLockDelay)
+		// Unless the successor has accepted the connection, this process's watchdog kills the holders.
+		err = errors.Join(err, current.server.Close(), leaveAfterHandover(leave))
+	} else {
+		finish := current.server.Dismiss()
+		err = errors.Join(leaveAfterHandover(leave), finish())
 	}
-	if err = errors.Join(err, leaveAfterHandover(leave), finish()); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("hand the mount over to process %d: %w", successor.GetPID(), err)
 	}
 	slog.Info("handed the mount over", "mount", e.config.MountPoint, "pid", successor.GetPID())
@@ -160,6 +165,10 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 			next, err = e.importMount(ctx, offer, descriptors)
 		}
 		if err == nil {
+			retired.server.OfferConnection()
+			if err := next.server.AcceptConnection(offer.State); err != nil {
+				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
+			}
 			finish := retired.server.Dismiss()
 			if err := next.activate(ctx, retired.server.HasRaisedSizes()); err != nil {
 				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
@@ -199,8 +208,16 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	}
 	hook.Pause(hook.AfterSuccessorJoin)
 	var committed handover.Message
-	if err = predecessor.Send(ctx, handover.Message{Stage: handover.Joined}); err == nil {
+	// After Joined, the old process cannot continue. The end of ctx during a transfer would leave predecessor unusable.
+	if err = context.Cause(ctx); err == nil {
+		err = predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Joined})
+	}
+	if err == nil {
 		committed, err = predecessor.Receive(context.WithoutCancel(ctx), handover.Committed)
+	}
+	if err == nil {
+		hook.Pause(hook.AfterHandoverCommit)
+		err = next.server.AcceptConnection(offered.Offer.State)
 	}
 	if err != nil {
 		return nil, errors.Join(err, next.server.Dismiss()(), leaveVolume(next.fs))

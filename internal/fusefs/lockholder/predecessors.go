@@ -33,13 +33,16 @@ type Predecessors struct {
 }
 
 // Load precedes the creation of the state of the current mount, whose st_dev is device. It fails if an earlier node keeps running with locks.
-func (p *Predecessors) Load(mountPoint string, device uint64) error {
+// isHandover means that another process still serves the connection, and needs its state.
+func (p *Predecessors) Load(mountPoint string, device uint64, isHandover bool) error {
 	states, err := mountstate.ListOthers(mountPoint)
 	if err != nil {
 		return fmt.Errorf("read the state of earlier mounts: %w", err)
 	}
 	// The kernel reuses a device number only after the last file on it was closed.
-	states = slices.DeleteFunc(states, func(state *mountstate.State) bool { return state.GetDevice() == device && state.Remove() == nil })
+	states = slices.DeleteFunc(states, func(state *mountstate.State) bool {
+		return state.GetDevice() == device && ((isHandover && !state.IsOrphaned()) || state.Remove() == nil)
+	})
 	deadline := wait.GetBootTime() + verdictTimeout
 	for _, state := range states {
 		for !state.TrySupersede() {

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
-	"unsafe"
 
 	"github.com/google/uuid"
-	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -53,10 +51,10 @@ func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
 		var state *State
 		if state, err = openState(paths[index]); state == nil {
 			continue
-		} else if state.shared.volume == volume && !state.IsStandby() && state.IsOrphaned() {
+		} else if state.shared.volume == volume && state.IsOrphaned() && state.TryReclaim() {
 			err = visit(state)
 		}
-		err = errors.Join(err, unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(state.shared)), unsafe.Sizeof(layout{}))), state.file.Close())
+		err = errors.Join(err, state.unmap())
 	}
 	return err
 }

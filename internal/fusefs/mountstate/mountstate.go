@@ -53,7 +53,7 @@ type layout struct {
 	volume         uuid.UUID
 	sizeRaiseCount atomic.Uint64
 	isFreezing     atomic.Bool
-	isStandby      atomic.Bool
+	role           atomic.Uint32
 	isReadOnly     atomic.Bool
 	hasReadACL     atomic.Bool
 	requests       transport.RequestLog
@@ -111,6 +111,11 @@ func Map(file *os.File) (*State, error) {
 	return &State{file: file, shared: (*layout)(unsafe.Pointer(&memory[0]))}, nil
 }
 
+// unmap ends the use of a result of openState.
+func (s *State) unmap() error {
+	return errors.Join(unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(s.shared)), unsafe.Sizeof(layout{}))), s.file.Close())
+}
+
 // SetReadOnly records that the node refuses every change, through any mount of its superblock.
 func (s *State) SetReadOnly(isReadOnly bool) { s.shared.isReadOnly.Store(isReadOnly) }
 
@@ -136,8 +141,7 @@ func ListOthers(mountPoint string) (states []*State, _ error) {
 			states = append(states, state)
 			continue
 		}
-		memory := unsafe.Slice((*byte)(unsafe.Pointer(state.shared)), unsafe.Sizeof(layout{}))
-		if err := errors.Join(err, unix.Munmap(memory), state.file.Close()); err != nil {
+		if err := errors.Join(err, state.unmap()); err != nil {
 			return nil, err
 		}
 	}

@@ -87,7 +87,7 @@ func runChild(statePath string) error {
 	}()
 	defer waitForStoppedCalls()
 	c.watchValidity(nodeLifetime)
-	if state.IsStandby() {
+	if !state.TryReclaim() {
 		state.Discard()
 		return nil
 	}

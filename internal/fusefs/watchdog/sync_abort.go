@@ -27,7 +27,7 @@ func (c *child) abortSyncs(nodeLifetime context.Context) {
 			break
 		}
 	}
-	if !c.state.IsStandby() {
+	if c.state.TryReclaim() {
 		_, _ = unix.Write(syncAbortDescriptor, []byte{'1'}) // The write to an abort file cannot fail.
 	}
 }

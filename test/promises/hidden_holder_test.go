@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -124,4 +125,16 @@ change()`, cluster.GetMount(0), "0")
 	harness.WaitUntil(t, "a change by another process", func() bool { return unix.Mkdir(cluster.GetMount(0, "beside"), 0o755) == nil })
 	require.Empty(t, mapper.Execute(""))
 	require.DirExists(t, cluster.GetMount(1, "new"))
+}
+
+func TestParentOfManyHoldersOfProcessLocksSurvives(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY).Require(flockCall)
+		parent := startPerlInterpreter(t, cluster.GetMount(0))
+		require.Empty(t, parent.Execute(fmt.Sprintf(`open(F, "+>", "$ARGV[0]/table") or die; pipe(R, W); for $start (1..20) { `+
+			`if (!fork) { fcntl(F, F_SETLK, $lock = pack("s s x4 q q x8", F_WRLCK, 0, $start, 1)) or die; syswrite(W, "x"); sleep %d; exit } sysread(R, $_, 1) }`,
+			int(testfs.Timeout.Seconds()))))
+		loseLocks()
+		require.Equal(t, "20", parent.Execute(`$count += $? == 9 while wait > 0; print "$count\n"`))
+	})
 }

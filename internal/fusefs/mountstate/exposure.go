@@ -29,7 +29,7 @@ func (s *State) FindFile(handle uint64) (file File, isOpen bool) {
 	if handle >= uint64(s.shared.slotCount.Load()) {
 		return File{}, false
 	}
-	file = s.shared.slots[handle].read(handle)
+	file = s.readFile(handle)
 	return file, file.Inode != 0
 }
 

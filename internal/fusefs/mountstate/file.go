@@ -23,6 +23,8 @@ type slot struct {
 	sizeReplies           atomic.Uint64
 	// requesters ends at the first 0.
 	requesters [maxRequesterCount]atomic.Uint32
+	// overflowIndex is the slot that continues requesters, or 0.
+	overflowIndex atomic.Uint32
 }
 
 // File is an open file description.
@@ -32,7 +34,7 @@ type File struct {
 	// Opener is the thread that has opened the file, or 0. It is only a hint for a search of its descriptors.
 	Opener uint32
 	// IsDescriptionTheOwner means that each process which shares the description holds its locks, as for flock and OFD locks. It
-	// is also set if over maxRequesterCount processes have taken fcntl locks through it.
+	// is also set if the state has no room for all processes that have taken fcntl locks through it.
 	IsDescriptionTheOwner bool
 	// Requesters has the processes that have taken the locks. Each had its id at the boot time LockedAt.
 	Requesters []uint32
@@ -47,32 +49,27 @@ type File struct {
 // IsLocked reports whether an advisory lock has been granted through the file, and has not been released.
 func (f File) IsLocked() bool { return f.IsDescriptionTheOwner || len(f.Requesters) > 0 }
 
-func (s *slot) read(handle uint64) File {
-	file := File{
-		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(), Exposure: s.getExposure(),
-		IsWritable: s.isWritable.Load(), Opener: s.opener.Load(), sizeReplies: s.sizeReplies.Load(),
-		IsDescriptionTheOwner: s.isDescriptionTheOwner.Load(), LockedAt: time.Duration(s.lockedAt.Load()),
+func (s *State) readFile(handle uint64) File {
+	current := &s.shared.slots[handle]
+	return File{
+		Handle: handle, Inode: current.inode.Load(), serial: current.serial.Load(), Exposure: current.getExposure(),
+		IsWritable: current.isWritable.Load(), Opener: current.opener.Load(), sizeReplies: current.sizeReplies.Load(),
+		IsDescriptionTheOwner: current.isDescriptionTheOwner.Load(), LockedAt: time.Duration(current.lockedAt.Load()),
+		Requesters: s.listRequesters(current),
 	}
-	for index := 0; index < len(s.requesters) && s.requesters[index].Load() != 0; index++ {
-		file.Requesters = append(file.Requesters, s.requesters[index].Load())
-	}
-	return file
 }
 
-func (s *slot) setLocks(locks meta.AdvisoryLocks) {
-	requesters, isDescriptionTheOwner := make([]uint32, 0, maxRequesterCount+1), false
+func (s *State) setLocks(current *slot, locks meta.AdvisoryLocks) {
+	requesters, isDescriptionTheOwner := make([]uint32, 0, maxRequesterCount), false
 	for _, lock := range locks {
-		isKnown := slices.Contains(requesters, lock.PID)
-		if !isKnown && len(requesters) < maxRequesterCount {
-			requesters, isKnown = append(requesters, lock.PID), true
+		if !slices.Contains(requesters, lock.PID) {
+			requesters = append(requesters, lock.PID)
 		}
-		isDescriptionTheOwner = isDescriptionTheOwner || !lock.IsProcessOwned || !isKnown
+		isDescriptionTheOwner = isDescriptionTheOwner || !lock.IsProcessOwned
 	}
-	s.lockedAt.Store(int64(wait.GetBootTime()))
-	s.isDescriptionTheOwner.Store(isDescriptionTheOwner)
-	for index, process := range append(requesters, 0)[:min(len(requesters)+1, maxRequesterCount)] {
-		s.requesters[index].Store(process)
-	}
+	current.lockedAt.Store(int64(wait.GetBootTime()))
+	isStored := s.tryStoreRequesters(current, requesters)
+	current.isDescriptionTheOwner.Store(isDescriptionTheOwner || !isStored)
 }
 
 // IsOpen reports whether file, a result of ListFiles, is still open.
@@ -115,12 +112,14 @@ func (e Entry) update(change func(*slot)) {
 
 // Read reports false once the file is removed.
 func (e Entry) Read() (file File, isOpen bool) {
-	e.update(func(s *slot) { file, isOpen = s.read(e.handle), true })
+	e.update(func(s *slot) { file, isOpen = e.state.readFile(e.handle), true })
 	return file, isOpen
 }
 
 // SetLocks replaces the file's advisory locks. It precedes the reply that grants one.
-func (e Entry) SetLocks(locks meta.AdvisoryLocks) { e.update(func(s *slot) { s.setLocks(locks) }) }
+func (e Entry) SetLocks(locks meta.AdvisoryLocks) {
+	e.update(func(s *slot) { e.state.setLocks(s, locks) })
+}
 
 // Remove precedes the reuse of the handle.
 func (e Entry) Remove() {
@@ -129,6 +128,6 @@ func (e Entry) Remove() {
 		s.serial.Store(0)
 		s.exposure.Store(0)
 		s.isDescriptionTheOwner.Store(false)
-		s.requesters[0].Store(0)
+		e.state.clearRequesters(s)
 	})
 }

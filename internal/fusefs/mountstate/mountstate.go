@@ -67,9 +67,10 @@ type State struct {
 	shared *layout
 
 	reservedCount atomic.Int64
-	// mutex guards lastSerial and the writes of slots.
+	// mutex guards lastSerial, overflow and the writes of slots.
 	mutex      sync.Mutex
 	lastSerial uint64
+	overflow   overflowSlots
 }
 
 func getNamePrefix(mountPoint string) string {
@@ -218,8 +219,8 @@ func (s *State) ReserveHandle(handle uint64) error {
 }
 
 func (s *State) allocateSlots(count int64) error {
-	if count > maxHandleCount {
-		return fmt.Errorf("the mount has nearly %d open files", maxHandleCount)
+	if count > firstOverflowSlot {
+		return fmt.Errorf("the mount has nearly %d open files", firstOverflowSlot)
 	} else if err := unix.Fallocate(int(s.file.Fd()), 0, 0, int64(unsafe.Offsetof(s.shared.slots))+count*slotBytes); err != nil {
 		return fmt.Errorf("allocate memory for %d open files in %s: %w", count, directory, err)
 	}
@@ -230,7 +231,7 @@ func (s *State) allocateSlots(count int64) error {
 // ListFiles returns the open files. It can mix two versions of a file that changes meanwhile.
 func (s *State) ListFiles() (files []File) {
 	for handle := range uint64(s.shared.slotCount.Load()) {
-		if file := s.shared.slots[handle].read(handle); file.Inode != 0 {
+		if file := s.readFile(handle); file.Inode != 0 {
 			files = append(files, file)
 		}
 	}

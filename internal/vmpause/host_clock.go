@@ -1,7 +1,6 @@
 package vmpause
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -21,7 +20,7 @@ func findHostClock() (_ hostClock, isFound bool) {
 			}
 		}
 	}
-	if cpus, _ := os.ReadFile("/proc/cpuinfo"); !bytes.Contains(cpus, []byte(" hypervisor")) {
+	if !isGuest(os.DirFS("/")) {
 		return hostClock{}, false
 	}
 	clock, err := openRTC("/sys/class/rtc/rtc0/since_epoch")

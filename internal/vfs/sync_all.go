@@ -13,6 +13,11 @@ import (
 // no handle, because any program can call it at any time.
 func (fs *FileSystem) SyncAll(ctx context.Context) error {
 	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
+	if err := s.runOnMatchingInodes(func(n *inode) bool { return n.kernel.MayHaveDirtyPages() }, func(n *inode) error {
+		return s.kernel.WaitForStartedWriteback(ctx, &n.kernel)
+	}); err != nil {
+		return err
+	}
 	hasUnsavedWrites := func(n *inode) bool {
 		record := n.GetRecord()
 		return n.data.HasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))

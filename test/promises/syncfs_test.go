@@ -117,3 +117,25 @@ func TestMountTableNamesTheDisk(t *testing.T) {
 	require.NotEmpty(t, mounts)
 	require.Equal(t, cluster.GetState().Disk, mounts[len(mounts)-1].Source) // Before Linux 6.5, it covers the reservation of the mount point.
 }
+
+// Before Linux 6.16, the request of a syncfs can overtake the writeback that it has started.
+func TestSyncfsSavesMappedStores(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	const fileBytes, strideBytes = 8 * testfs.MiB, 8192
+	cluster, a, b := startClusterWithTarget(t)
+	expected := make([]byte, fileBytes)
+	testfs.WriteFile(t, a+"/data", expected)
+	descriptor := int(testfs.OpenFile(t, a+"/data", unix.O_RDWR).Fd())
+	mapping, err := unix.Mmap(descriptor, 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	for offset := 0; offset < fileBytes; offset += strideBytes {
+		expected[offset] = 1
+		require.NoError(t, testfs.CopyInKernel(mapping[offset:offset+1], []byte{1}))
+	}
+	node := cluster.GetNode(0)
+	require.NoError(t, unix.Syncfs(descriptor))
+	node.Kill()
+	testfs.RequireContent(t, b+"/data", expected)
+}

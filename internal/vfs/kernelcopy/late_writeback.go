@@ -2,8 +2,10 @@ package kernelcopy
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/leasefs/leasefs/internal/vfs/monotonic"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Before Linux 6.16 the writeback of a page can arrive after its invalidation, and would then replace newer data.
@@ -21,6 +23,25 @@ func (m *Manager) waitForInvalidatedPages(ctx context.Context, n *File, pages *P
 		monotonic.RaiseTo(&pages.awaitedInvalidationCount, invalidationCount)
 	}
 	return err
+}
+
+// WaitForStartedWriteback returns once the pages whose writeback the kernel has begun are in the file's buffer. Before Linux 6.16, syncfs(2)
+// does not wait for those, and its own request can overtake them.
+func (m *Manager) WaitForStartedWriteback(ctx context.Context, n *File) error {
+	kernel, number := m.config.Kernel, n.inode.GetNumber()
+	for refusedProbeCount := 0; refusedProbeCount < maxRefusedProbes; {
+		pages, start := n.pages.Load(), m.incarnation.Now()
+		// A drop waits for the writeback itself, and a queued page keeps its handle from being released.
+		if pages == nil || !n.content.MayHaveWritableMapping() || kernel.WaitForSuspendedWriteback(ctx, number, pages.ListFilledRegions()) {
+			return nil
+		} else if m.incarnation.Now()-start < suspendedWritebackTimeout {
+			refusedProbeCount++
+		}
+		if err := wait.Sleep(ctx, suspendedWritebackTimeout); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("cannot wait for the writeback of inode %d: %d probes were refused", number, maxRefusedProbes)
 }
 
 // drainWriteback returns once the writeback of pages, which may be nil, has arrived. It waits for the kernel's lock of the

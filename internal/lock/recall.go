@@ -118,7 +118,7 @@ func (p *position) waitForHolders(ctx context.Context, holders []uint64) error {
 	}
 	if !slices.Equal(holders, p.recalledHolders) {
 		p.recalledHolders, p.stalledFor = holders, 0
-	} else if p.stalledFor > recallDeadline {
+	} else if p.stalledFor > recallDeadline && membership.AllowsExpiry(ctx) {
 		p.stalledFor = 0
 		if err := p.evictUnlessExtended(ctx, holders[0]); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -55,6 +56,8 @@ type TicketRequest struct {
 type ticketWaiter struct {
 	TicketRequest
 	isReservation bool
+	// allowsExpiry is membership.AllowsExpiry for the context of the wait.
+	allowsExpiry bool
 	// arrivalIndex counts the earlier waiters of the queue.
 	arrivalIndex uint64
 	// ticket is set before result receives nil.
@@ -83,7 +86,7 @@ func (m *Manager) reserve(ctx context.Context, inode uint64, keepsContent bool) 
 }
 
 func (m *Manager) runTicketWaiter(ctx context.Context, inode uint64, w *ticketWaiter) (*Ticket, error) {
-	w.result = make(chan error, 1)
+	w.result, w.allowsExpiry = make(chan error, 1), membership.AllowsExpiry(ctx)
 	start, waitForTicket := time.Now(), m.waitInSharedPosition
 	if w.Offer != nil {
 		waitForTicket = m.waitWithOffer

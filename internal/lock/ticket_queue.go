@@ -2,6 +2,8 @@ package lock
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -155,14 +157,28 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			if !q.listener.hasSilentBlocker { // Each earlier waiter is checked by its own successor.
 				b.waiters = b.waiters[len(b.waiters)-1:]
 			}
-			err = q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, b.waiters)
+			err = q.listener.waitForWakeUp(q.getWaitContext(), membership.HeartbeatInterval, b.waiters)
 		default:
-			err = p.waitForHolders(ctx, holders)
+			err = p.waitForHolders(q.getWaitContext(), holders)
 		}
-		if err != nil {
+		if errors.Is(err, membership.ErrSilentBlocker) { // The position must not keep other calls from ending that member's lease.
+			q.mutex.Lock()
+			q.endWaits(err, func(w *ticketWaiter) bool { return !w.allowsExpiry })
+			q.mutex.Unlock()
+		} else if err != nil {
 			return false, err
 		}
 	}
+}
+
+// getWaitContext returns the context in which to wait for the blockers of the first waiter.
+func (q *ticketQueue) getWaitContext() context.Context {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiters) > 0 && q.waiters[0].allowsExpiry {
+		return q.incarnation.Lifetime
+	}
+	return membership.WithoutExpiry(q.incarnation.Lifetime)
 }
 
 // blockers has the other members that are queued ahead of a position, or that hold a lock.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -22,6 +23,19 @@ const (
 	blockerBatchSize = 16
 )
 
+// ErrSilentBlocker ends a wait of WithoutExpiry. Its task must be repeated later.
+var ErrSilentBlocker = errors.New("a background task would wait for a silent member")
+
+type withoutExpiryKey struct{}
+
+// WithoutExpiry returns the context of a background task that is not worth the fence of a paused member.
+func WithoutExpiry(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutExpiryKey{}, true)
+}
+
+// AllowsExpiry reports false for a context of WithoutExpiry.
+func AllowsExpiry(ctx context.Context) bool { return ctx.Value(withoutExpiryKey{}) == nil }
+
 // GetSilentPollInterval returns the time between two checks of a wait for blockerCount members, of which one is silent.
 func GetSilentPollInterval(blockerCount int) time.Duration {
 	return min(SilentPollInterval*time.Duration(1+blockerCount/blockerBatchSize), HeartbeatInterval)
@@ -29,6 +43,7 @@ func GetSilentPollInterval(blockerCount int) time.Duration {
 
 // CheckBlockers is IsRevoked for the members whose locks or acknowledgements a call waits for, and the call must need all of them.
 // It ends the leases of those whose silence is confirmed. hasSilent means that the wait may soon end without a wake-up.
+// Unless ctx AllowsExpiry, it returns ErrSilentBlocker instead.
 func (i *Incarnation) CheckBlockers(ctx context.Context, ids ...uint64) (hasSilent bool, err error) {
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint64) bool { return id == i.ID || i.revoked.contains(id) })
 	const queriesPerID = 3
@@ -50,6 +65,9 @@ func (i *Incarnation) CheckBlockers(ctx context.Context, ids ...uint64) (hasSile
 				confirmedIDs = append(confirmedIDs, id)
 			}
 		}
+	}
+	if hasSilent && !AllowsExpiry(ctx) {
+		return true, ErrSilentBlocker
 	}
 	return hasSilent, i.expireBlockers(ctx, confirmedIDs)
 }

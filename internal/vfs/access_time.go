@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
@@ -101,7 +102,7 @@ func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update, 
 	}
 	defer fs.table.release(n)
 	fs.table.UpdateCachedRecord(&n.Inode, record, revision)
-	if err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) }); metacache.IsGone(err) {
+	if err = s.transactions.Run(membership.WithoutExpiry(ctx), func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) }); metacache.IsGone(err) {
 		return nil
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -319,7 +320,7 @@ func (m *Manager) NotifyAfterChange(ctx context.Context, n *File) error {
 // fsync or close, because each of its appenders would otherwise notify all others in each maintenance pass.
 func (m *Manager) NotifyInBackground(n *File) {
 	if o := &n.notifier; o.isDue() && (o.hasOtherChange.Load() || !n.HasReader()) {
-		m.config.Cache.RunInBackground(n.inode, &o.isRunning, func() { _ = m.NotifySubscribers(m.incarnation.Lifetime, n) })
+		m.config.Cache.RunInBackground(n.inode, &o.isRunning, func() { _ = m.NotifySubscribers(membership.WithoutExpiry(m.incarnation.Lifetime), n) })
 	}
 }
 

@@ -59,7 +59,9 @@ func findMapping(device *disk.Device) (_ rbd.Mapping, isFound bool) {
 
 // checkImageFeatures also excludes an object map, with which the reads of the barrier would not reach the OSDs.
 func checkImageFeatures(mapping rbd.Mapping) error {
-	if mapping.MayHaveExclusiveLock() {
+	if mapping.GetImage().ID == "" {
+		return fmt.Errorf("the image of %s has format 1, which has no ID, and other object names than the fence reads: convert it with 'rbd migration'", mapping.GetPath())
+	} else if mapping.MayHaveExclusiveLock() {
 		return fmt.Errorf("the image of %s has the feature exclusive-lock, with which hosts blocklist each other: "+
 			"create it with --image-shared, or use 'rbd feature disable'", mapping.GetPath())
 	}

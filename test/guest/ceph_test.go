@@ -101,6 +101,34 @@ func TestCephFenceReachesEveryOSD(t *testing.T) {
 	require.ErrorContains(t, err, "exclusive-lock")
 }
 
+func TestCephImageOfFormatOneIsRefused(t *testing.T) {
+	t.Setenv("RBD_FORCE_ALLOW_V1", "1")
+	_, _, err := openImage(t, createImage(t, 1, "--image-format", "1")[0])
+	require.ErrorContains(t, err, "has format 1")
+}
+
+func TestCephWriterHasTheEncryptionOfTheBaseAndAKeyOption(t *testing.T) {
+	readAttribute := func(device, name string) string {
+		return strings.TrimSpace(testfs.ReadText(t, "/sys/bus/rbd/devices/"+strings.TrimPrefix(device, "/dev/rbd")+"/"+name))
+	}
+	name := readAttribute(createImage(t, 1, "--image-shared")[0], "name")
+	device, err := disk.Open(runRBD(t, "device", "map", name, "--options", "noudev,noshare,ms_mode=secure"))
+	require.NoError(t, err)
+	defer device.Close()
+	baseMappings := listMappings(t)
+	key := harness.RunProgram(t, nil, "ceph", "auth", "get-key", "client.leasefs").RequireSuccess(t)
+	method, err := fence.New(fence.Config{AgentOptions: map[string]string{"id": "leasefs", "key": key, "keyring": "/dev/null"}}, device, uuid.Nil)
+	require.NoError(t, err)
+	writer, err := method.Attach(t.Context(), 1)
+	require.NoError(t, err)
+	defer writer.Close()
+	derivedPath := slices.DeleteFunc(listMappings(t), func(path string) bool { return slices.Contains(baseMappings, path) })[0]
+	require.Contains(t, readAttribute(derivedPath, "config_info"), "ms_mode=secure")
+	require.NoError(t, writer.Write(0, [][]byte{{1}}))
+	require.NoError(t, method.Fence(t.Context(), writer.Identity()))
+	require.ErrorIs(t, writer.Write(0, [][]byte{{2}}), fence.ErrFenced)
+}
+
 func TestCephFenceCheck(t *testing.T) {
 	devices := createImage(t, 2, "--image-shared")
 	arguments := []string{"fence", "check", "--fence-option", "id=leasefs", "--disk"}

@@ -23,7 +23,10 @@ const (
 	exclusiveLockFeature = 1 << 2
 )
 
-var markerPattern = regexp.MustCompile(`[ ,]lock_timeout=(17\d{5})[ ,]`)
+var (
+	markerPattern        = regexp.MustCompile(`[ ,]lock_timeout=(17\d{5})[ ,]`)
+	messengerModePattern = regexp.MustCompile(`[ ,](ms_mode=[a-z-]+)[ ,]`)
+)
 
 // Mapping is the device /dev/rbdN, by its index N. The kernel reuses an index unless the device is open.
 type Mapping int
@@ -91,8 +94,14 @@ func (m Mapping) MayHaveExclusiveLock() bool {
 	return err != nil || features&exclusiveLockFeature != 0
 }
 
-// GetDerivingOption returns the map option that makes a mapping a derived one of m.
-func (m Mapping) GetDerivingOption() string { return fmt.Sprint("lock_timeout=", firstMarker+int(m)) }
+// ListDerivingOptions returns the map options that make a mapping a derived one of m, with the same encryption.
+func (m Mapping) ListDerivingOptions() []string {
+	options := []string{fmt.Sprint("lock_timeout=", firstMarker+int(m))}
+	if match := messengerModePattern.FindStringSubmatch(m.readAttribute("config_info")); match != nil {
+		options = append(options, match[1])
+	}
+	return options
+}
 
 // GetBase needs CAP_SYS_ADMIN.
 func (m Mapping) GetBase() (_ Mapping, isDerived bool) {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -26,18 +27,26 @@ const (
 // addressPattern excludes the nonce 0, which stands for all clients of a host.
 var addressPattern = regexp.MustCompile(`^[0-9a-f.:\[\]]+:0/[1-9][0-9]*$`)
 
+var stringOrNonFinitePattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?(?:inf|nan)`)
+
 // Client is safe for concurrent use.
 type Client struct {
 	base    rbd.Mapping
 	options []string
-	timeout time.Duration
+	// environment is that of the programs, or nil for this process's.
+	environment []string
+	timeout     time.Duration
 }
 
 // NewClient returns a client for the image of base. Each of options becomes --name=value, and timeout limits one call of a program.
 func NewClient(base rbd.Mapping, options map[string]string, timeout time.Duration) (*Client, error) {
 	c := &Client{base: base, timeout: timeout}
 	for _, name := range slices.Sorted(maps.Keys(options)) {
-		c.options = append(c.options, "--"+name+"="+options[name])
+		if option := "--" + name + "=" + options[name]; name == "key" { // Every user can read a command line.
+			c.environment = append(os.Environ(), "CEPH_ARGS="+os.Getenv("CEPH_ARGS")+" "+option)
+		} else {
+			c.options = append(c.options, option)
+		}
 	}
 	for _, program := range []string{"ceph", "rbd"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -60,7 +69,7 @@ func (c *Client) runProgram(ctx context.Context, program string, arguments ...st
 	defer cancel()
 	command := exec.CommandContext(ctx, program, slices.Concat(c.options, arguments)...)
 	var errorOutput bytes.Buffer
-	command.Stderr, command.WaitDelay = &errorOutput, time.Second
+	command.Env, command.Stderr, command.WaitDelay = c.environment, &errorOutput, time.Second
 	output, err := command.Output()
 	if err == nil {
 		return output, nil
@@ -71,11 +80,21 @@ func (c *Client) runProgram(ctx context.Context, program string, arguments ...st
 	return nil, fmt.Errorf("%s %s: %w (output %q)", program, strings.Join(arguments, " "), err, tail)
 }
 
+// replaceNonFiniteNumbers makes JSON of the output of Ceph 18, in which the read balance score of any pool can be a bare inf.
+func replaceNonFiniteNumbers(output []byte) []byte {
+	return stringOrNonFinitePattern.ReplaceAllFunc(output, func(token []byte) []byte {
+		if token[0] == '"' {
+			return token
+		}
+		return []byte("null")
+	})
+}
+
 func runQuery[Result OSDMap | Layout](ctx context.Context, c *Client, program string, arguments ...string) (result Result, err error) {
 	output, err := c.runProgram(ctx, program, append(arguments, "--format=json")...)
 	if err != nil {
 		return result, err
-	} else if err := json.Unmarshal(output, &result); err != nil {
+	} else if err := json.Unmarshal(replaceNonFiniteNumbers(output), &result); err != nil {
 		return result, fmt.Errorf("decode the output of %s %s: %w", program, strings.Join(arguments, " "), err)
 	}
 	return result, nil
@@ -88,7 +107,7 @@ func (c *Client) getImageArguments() []string {
 
 // Map creates a derived mapping. It does not wait for udev. The caller must check the image, because its name can have changed.
 func (c *Client) Map(ctx context.Context, mapOptions ...string) (rbd.Mapping, error) {
-	mapOptions = append(mapOptions, "noudev", c.base.GetDerivingOption())
+	mapOptions = slices.Concat(mapOptions, []string{"noudev"}, c.base.ListDerivingOptions())
 	output, err := c.runProgram(ctx, "rbd", append([]string{"device", "map", "--device-type", "krbd", "--options", strings.Join(mapOptions, ",")}, c.getImageArguments()...)...)
 	if err != nil {
 		return 0, err

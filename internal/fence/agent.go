@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,7 +24,7 @@ import (
 //
 // An agent knows node names, not incarnations, which has two consequences. First, switching a name
 // on would restore the access of a paused process that was fenced under it. So a name is switched on
-// only while no Writer on this host has it, for any volume or disk; see claimFile. Second,
+// only while no Writer on this host has it, for any volume or disk; see claimFile and progressFile. Second,
 // a late fencer can switch off a later incarnation, which the caller should prevent; see
 // Identity.IsReusable. It is safe: the writes fail, the Writer reports ErrFenced, and the node joins
 // again.
@@ -39,6 +40,7 @@ type agentMethod struct {
 
 // agentTarget is the identity of a writer under the agent method.
 type agentTarget struct {
+	diskIdentity
 	Agent    string `json:"agent"`
 	NodeName string `json:"node_name"`
 	Hostname string `json:"hostname"`
@@ -62,13 +64,18 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	if err != nil {
 		return nil, err
 	}
+	localDisk, err := identifyDisk(device)
+	if err != nil {
+		return nil, err
+	}
 	digest := sha256.Sum256(append(volume[:], config.NodeName...))
 	return &agentMethod{
 		device: device,
 		agent:  agent,
 		volume: volume,
 		local: agentTarget{
-			Agent: filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
+			diskIdentity: localDisk,
+			Agent:        filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
 			OptionsDigest: computeOptionsDigest(config.AgentOptions), BootID: bootID, ProcessToken: rand.Int64(),
 		},
 		lockOffset: int64(binary.BigEndian.Uint64(digest[:]) >> 1),
@@ -108,22 +115,32 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("attach as node %q: %w", m.local.NodeName, err)
 	}
-	if err := m.gainAccess(ctx, claim.file); err != nil {
+	progress, err := openProgressFile(m.agent.path, m.local.NodeName)
+	if err != nil {
 		return nil, errors.Join(err, claim.close())
+	}
+	gainAccess := func(mayCallOn bool) error { return m.gainAccess(ctx, claim.file, mayCallOn) }
+	if m.device.IsRemote() { // "on" switches only the exports that this process has.
+		err = gainAccess(true)
+	} else {
+		err = progress.runAttach(ctx, m.agent, m.local.NodeName, gainAccess)
+	}
+	if err != nil {
+		return nil, errors.Join(err, claim.close(), progress.Close())
 	}
 	w, err := newWriter(claim.device, defaultBufferName)
 	if err != nil {
-		return nil, errors.Join(err, claim.file.Close())
+		return nil, errors.Join(err, claim.file.Close(), progress.Close())
 	}
 	var switchOffOnce sync.Once
 	w.identity, w.nameClaim = identity, claim.file
 	w.isFenced = func(writeErr error) bool { return m.resolveFailedWrite(writeErr, &switchOffOnce) }
 	m.claim.latest.Store(w)
-	return w, nil
+	return progressWriter{w, progress}, nil
 }
 
 // gainAccess returns once this node's name is on, and writerClaim has a shared lock at writersOffset.
-func (m *agentMethod) gainAccess(ctx context.Context, writerClaim claimFile) error {
+func (m *agentMethod) gainAccess(ctx context.Context, writerClaim claimFile, mayCallOn bool) error {
 	serverIDs, err := m.connectExports()
 	if err != nil {
 		return err
@@ -139,7 +156,7 @@ func (m *agentMethod) gainAccess(ctx context.Context, writerClaim claimFile) err
 		return fmt.Errorf("an earlier call of the fence agent for node %q is still running, and has %s open: %w", m.local.NodeName, attachClaim.Name(), err)
 	}
 	agent := m.agent.cloneForAttach(attachClaim.File, serverIDs)
-	err = m.switchOnUnlessShared(ctx, agent, writerClaim)
+	err = m.switchOnUnlessShared(ctx, agent, writerClaim, mayCallOn)
 	// A descendant of a failed switch that has left its process group may still act, so it keeps the lock until its exit.
 	if !agent.hasAbandonedSwitch {
 		err = errors.Join(err, attachClaim.setLock(unix.F_UNLCK, attachOffset))
@@ -163,7 +180,7 @@ func (m *agentMethod) connectExports() (serverIDs []string, err error) {
 
 // switchOnUnlessShared requires the lock at attachOffset. Writers of other volumes may use the name while it is on. If
 // it is off, each of them that runs closes at its next write, and one that remains may be paused before a write.
-func (m *agentMethod) switchOnUnlessShared(ctx context.Context, agent *agentProgram, writerClaim claimFile) error {
+func (m *agentMethod) switchOnUnlessShared(ctx context.Context, agent *agentProgram, writerClaim claimFile, mayCallOn bool) error {
 	name := m.local.NodeName
 	// An agent that reports unknown names as off can be proven only once this node is on.
 	if err := agent.proveAddressing(ctx, name); err != nil && !errors.Is(err, errAmbiguousOff) {
@@ -185,7 +202,7 @@ func (m *agentMethod) switchOnUnlessShared(ctx context.Context, agent *agentProg
 	if err != nil {
 		return fmt.Errorf("node name %q stays off until each process that has %s open notices its fence or exits: %w", name, writerClaim.Name(), err)
 	}
-	if !isSharedAndOn {
+	if mayCallOn && (!isSharedAndOn || m.device.IsRemote()) {
 		err = agent.setState(ctx, name, stateOn)
 	}
 	if err != nil {
@@ -220,7 +237,7 @@ func (m *agentMethod) decodeTarget(identity Identity) (agentTarget, error) {
 	if err == nil && target.Agent != m.local.Agent {
 		err = fmt.Errorf("node %q uses fence agent %q, but this node uses %q", target.NodeName, target.Agent, m.local.Agent)
 	}
-	return target, err
+	return target, cmp.Or(err, m.local.checkSameDisk(target.diskIdentity))
 }
 
 func (m *agentMethod) CheckPeer(peer Identity) error {

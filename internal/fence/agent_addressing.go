@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	// ErrPeerReportedOff means that this node's agent reports a peer as off.
-	ErrPeerReportedOff = errors.New("the fence agent reports it as off")
+	// ErrPeerReportedOff means that this node's agent or disk reports a peer as off.
+	ErrPeerReportedOff = errors.New("the fence device reports it as off")
 
 	errAmbiguousOff = errors.New("it also reports a node that does not exist as off")
 

@@ -39,7 +39,7 @@
 //
 // A node calls "on" for itself before it writes, and "off" for a victim, with the node's name as plug. It confirms each result with
 // "status". The agent's process group is killed after each call, at --fence-timeout, and when the node dies. A name is switched on
-// only while no process on its host can write under it, for any volume. Each node writes one block a second, and rejoins if it has
+// only while that restores the access of no process on its host, for any volume. Each node writes one block a second, and rejoins if it has
 // been switched off.
 //
 // # Check

@@ -64,13 +64,13 @@ func isHiddenByExit(err error) bool {
 // ends such a claim only after the last write under it has returned. An NBD server also ends the previous connection.
 type hostClaim struct{ latest atomic.Pointer[writer] }
 
-// inspectPredecessor returns the Liveness of a Writer that had the same claim in another process. A different boot ID
-// proves nothing about writes, because a clone of a paused host has one too.
-func (c *hostClaim) inspectPredecessor(isSameBoot bool) Liveness {
+// inspectPredecessor returns the Liveness of a Writer that ran on this host in another process. isSameClaim requires the
+// same boot ID, because a clone of a paused host has another one, and the same block device, because a claim covers no other path.
+func (c *hostClaim) inspectPredecessor(isSameClaim bool) Liveness {
 	if w := c.latest.Load(); w == nil || w.closed.Load() {
 		return unknownLiveness
 	}
-	return Liveness{MayWrite: !isSameBoot}
+	return Liveness{MayWrite: !isSameClaim}
 }
 
 func (m *agentMethod) InspectLiveness(victim Identity) Liveness {
@@ -78,7 +78,7 @@ func (m *agentMethod) InspectLiveness(victim Identity) Liveness {
 	if err != nil || target.NodeName != m.local.NodeName || target.ProcessToken == m.local.ProcessToken {
 		return unknownLiveness
 	}
-	return m.claim.inspectPredecessor(target.BootID == m.local.BootID)
+	return m.claim.inspectPredecessor(target.BootID == m.local.BootID && target.diskIdentity == m.local.diskIdentity)
 }
 
 func (m *reservationMethod) InspectLiveness(victim Identity) Liveness {
@@ -86,5 +86,5 @@ func (m *reservationMethod) InspectLiveness(victim Identity) Liveness {
 	if err != nil || !m.local.isSameHost(target) || target.ProcessToken == m.local.ProcessToken {
 		return unknownLiveness
 	}
-	return m.claim.inspectPredecessor(target.BootID == m.local.BootID)
+	return m.claim.inspectPredecessor(target.BootID == m.local.BootID && target.diskIdentity == m.local.diskIdentity)
 }

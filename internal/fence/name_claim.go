@@ -27,10 +27,14 @@ const (
 type claimFile struct{ *os.File }
 
 func openClaimFile(target agentTarget) (claimFile, error) {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", target.Agent, target.OptionsDigest, target.NodeName))
+	return openLockFile(target.NodeName, fmt.Sprintf("%q %q %q", target.Agent, target.OptionsDigest, target.NodeName))
+}
+
+func openLockFile(nodeName, key string) (claimFile, error) {
+	digest := sha256.Sum256([]byte(key))
 	file, err := os.OpenFile(fmt.Sprintf("%s/leasefs-fence-%.16x", claimDirectory, digest), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return claimFile{}, fmt.Errorf("open the lock file of node name %q: %w", target.NodeName, err)
+		return claimFile{}, fmt.Errorf("open the lock file of node name %q: %w", nodeName, err)
 	}
 	return claimFile{file}, nil
 }

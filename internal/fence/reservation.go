@@ -41,7 +41,7 @@ type DrainReporter interface {
 // A registration belongs to an initiator's path to the disk, not to a process. A fence therefore holds
 // only if no path of the victim has another key:
 //   - A key is registered only under the host's exclusive claim on the device, which each Writer holds
-//     until its last write has returned.
+//     until its last write has returned, and while no other device with the same initiator and disk is claimed.
 //   - The key of another host's Writer is never replaced, so a missing key was preempted or released.
 //   - Attach removes the host's earlier keys, which failed paths retain.
 //   - Fence also removes the keys that belong to no Writer.
@@ -55,10 +55,10 @@ type DrainReporter interface {
 // The lock order is mutex, reservationWriter.pathMutex, reservationWriter.accessMutex, writer.mutex, bufferPool.mutex.
 type reservationMethod struct {
 	device *disk.Device
-	// directory is the sysfs directory of device.
-	directory string
-	skipReset bool
-	local     reservationTarget
+	// directory is the sysfs directory of device, and blockDirectory lists those of all of this host's disks.
+	directory, blockDirectory string
+	skipReset                 bool
+	local                     reservationTarget
 	// reportsAborts is set if the disk is known to complete the commands that a fence aborts.
 	reportsAborts atomic.Bool
 	claim         hostClaim
@@ -82,10 +82,11 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 	}
 	return &reservationMethod{
 		device:    device,
-		directory: directory,
+		directory: directory, blockDirectory: "/sys/block",
 		skipReset: config.SkipLogicalUnitReset,
 		local: reservationTarget{
-			Hostname: hostname, BootID: bootID, NodeName: config.NodeName, ProcessToken: rand.Int64(),
+			diskIdentity: readDiskIdentity(directory),
+			Hostname:     hostname, BootID: bootID, NodeName: config.NodeName, ProcessToken: rand.Int64(),
 			ProductUUID: readAttribute("/sys/class/dmi/id/product_uuid"), MACAddresses: readMACAddresses("/sys/class/net"),
 		},
 	}, nil
@@ -148,6 +149,8 @@ func (m *reservationMethod) FenceAndReportDrain(ctx context.Context, victim Iden
 	}
 	if target.Key == 0 {
 		return false, fmt.Errorf("malformed fence identity %q: preempting key 0 would fence every host", []byte(victim))
+	} else if err := m.local.checkSameDisk(target.diskIdentity); err != nil {
+		return false, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -228,6 +231,17 @@ func (m *reservationMethod) NeedsQuiescence() bool { return !m.skipReset && !m.r
 
 func (m *reservationMethod) RunQuiesced(operation func() error) error {
 	return m.device.RunQuiesced(operation)
+}
+
+func (m *reservationMethod) readKeys() (keys []reservationKey, err error) {
+	// A reset aborts this command like a read, so it must not run while the disk is quiesced.
+	err = m.device.RunAsIO(func() error {
+		return m.runOnAnyPath(func(path openPath) (err error) {
+			keys, err = path.readKeys()
+			return err
+		})
+	})
+	return keys, err
 }
 
 // runOnAnyPath calls operation for one path after another until it succeeds.

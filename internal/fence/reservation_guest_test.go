@@ -20,6 +20,7 @@ import (
 func (u *logicalUnit) createHostMethod(t *testing.T, config Config, host int) *reservationMethod {
 	method := createMethod(t, config, u.devices[host]).(*reservationMethod)
 	method.local.Hostname, method.local.BootID = fmt.Sprint("host", host), fmt.Sprint("boot", host)
+	method.blockDirectory = t.TempDir() // The other devices of this kernel belong to other hosts.
 	return method
 }
 

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -31,6 +32,7 @@ func (k reservationKey) getReleasedKey() reservationKey { return k&hostHashMask 
 
 // reservationTarget is the identity of a writer under the reservation method.
 type reservationTarget struct {
+	diskIdentity
 	Hostname string         `json:"hostname"`
 	BootID   string         `json:"boot_id"`
 	Key      reservationKey `json:"key"`
@@ -68,8 +70,11 @@ func (t reservationTarget) hasOtherHardware(peer reservationTarget) bool {
 		(!hasCommonAdapter && len(t.MACAddresses) > 0 && len(peer.MACAddresses) > 0)
 }
 
-// checkDistinct returns nil if the registrations of this host and of peer are independent.
+// checkDistinct returns nil if this host and peer have independent registrations on one disk.
 func (t reservationTarget) checkDistinct(peer reservationTarget) error {
+	if err := t.checkSameDisk(peer.diskIdentity); err != nil {
+		return err
+	}
 	hasSameKeys := peer.Key.isWriterKey() && peer.Key.hasSameHost(t.generateKey())
 	if t.isSameHost(peer) || (hasSameKeys && !t.hasOtherHardware(peer)) {
 		return fmt.Errorf("%w: %s is on this host, or on one with the same name", ErrIdentityInUse, peer)
@@ -91,6 +96,19 @@ func (identity Identity) HasInitiators() bool {
 	return err == nil
 }
 
+// CheckLivePeer also detects a clone that has the WWID of its original, or none.
+func (m *reservationMethod) CheckLivePeer(_ context.Context, peer Identity) error {
+	target, err := decodeIdentity[reservationTarget](MethodReservation, peer)
+	if err != nil {
+		return err
+	}
+	keys, err := m.readKeys()
+	if err == nil && !slices.Contains(keys, target.Key) {
+		return fmt.Errorf("%w: disk %q does not list its reservation key, and may be a clone or snapshot of that node's disk", ErrPeerReportedOff, m.device.Path())
+	}
+	return err
+}
+
 // FencedHostChecker is a Method whose CheckPeer can miss a shared initiator.
 type FencedHostChecker interface {
 	// CheckFencedHost returns nil if an Attach cannot restore the access of another host that has passed CheckPeer.
@@ -107,11 +125,7 @@ func (m *reservationMethod) CheckFencedHost(host Identity) error {
 	if err = errors.Join(decodeErr, err); err != nil || m.attached != nil || (len(local.Initiators) > 0 && len(peer.Initiators) > 0) {
 		return err
 	}
-	var keys []reservationKey
-	if err = m.runOnAnyPath(func(path openPath) (err error) {
-		keys, err = path.readKeys()
-		return err
-	}); err != nil || slices.ContainsFunc(keys, local.generateKey().hasSameHost) {
+	if keys, err := m.readKeys(); err != nil || slices.ContainsFunc(keys, local.generateKey().hasSameHost) {
 		return err
 	}
 	return fmt.Errorf("the disk's transport has no initiator names to rule out that %w: mount the volume on the fenced host %q first",

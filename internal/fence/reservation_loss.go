@@ -11,15 +11,7 @@ var errReservationLost = errors.New("the disk has lost all reservation keys, so 
 // detectReservationLoss ends the access of w if the target has restarted without its reservations, or they were cleared.
 // No write fails then, and only the next Attach reserves the disk again.
 func (w *reservationWriter) detectReservationLoss() {
-	var keys []reservationKey
-	// A reset aborts this command like a read, so it must not run while the disk is quiesced.
-	err := w.method.device.RunAsIO(func() error {
-		return w.method.runOnAnyPath(func(path openPath) (err error) {
-			keys, err = path.readKeys()
-			return err
-		})
-	})
-	if err != nil || len(keys) > 0 {
+	if keys, err := w.method.readKeys(); err != nil || len(keys) > 0 {
 		return // The next poll repeats a failed read.
 	}
 	w.pathMutex.Lock()

@@ -58,7 +58,7 @@ func (m *reservationMethod) createWriter(ctx context.Context, incarnation uint64
 	if err != nil {
 		return nil, err
 	}
-	claimed, err := waitForClaim(ctx, func() (*disk.Device, error) { return reopenWithClaim(m.device) })
+	claimed, err := waitForClaim(ctx, func() (*disk.Device, error) { return m.claimDisk(target.Initiators) })
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,21 @@ func TestSecondVolumeDoesNotSwitchOnPausedNode(t *testing.T) {
 	requireRejoin(t, neighbor.mount, neighbor.mount)
 }
 
+func TestVolumeWithOtherAgentOptionsDoesNotSwitchOnPausedNode(t *testing.T) {
+	t.Parallel()
+	site := createNBDSite(t)
+	first, second := site.createVolume("first", 1), site.createVolume("second", 1)
+	second.fencedServers = slices.Concat(second.servers, first.servers)
+	victim := first.startNode("a")
+	victim.Pause()
+	require.Zero(t, first.runAgent("off", "a"))
+
+	testfs.WriteFile(t, second.startNode("a").mount+"/file", "only the second volume's server is switched on")
+	require.Equal(t, agentExitCodeOff, first.runAgent("status", "a"))
+	victim.Resume()
+	requireRejoin(t, victim.mount, victim.mount)
+}
+
 func TestCheckDoesNotSwitchOnPausedNode(t *testing.T) {
 	t.Parallel()
 	volume := createNBDSite(t).createVolume("volume", 1)

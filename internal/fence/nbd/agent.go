@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -24,7 +25,8 @@ const maximumReplyLength = 4096
 // RunAgent performs the request in input, which follows the ClusterLabs convention and has the options
 // action, plug, server (host:port of each stripe, separated by commas) and certificate_file. Without an error it
 // returns the agent's exit code. A node is off only if every server says so. With fence.AgentOptionNBDServers,
-// it fails before any switch unless those servers are among them.
+// it fails before any switch unless those servers are among them, and "on" switches only those. The caller has their
+// exports, whereas a paused and fenced process of another volume may have that of any other server.
 func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	options, err := parseOptions(input)
 	if err != nil {
@@ -38,8 +40,11 @@ func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	for server := range strings.SplitSeq(options["server"], ",") {
 		clients = append(clients, &controlClient{nodeURL: "https://" + server + "/nodes/" + url.PathEscape(options["plug"]), tlsConfig: tlsConfig})
 	}
-	if err := checkCoverage(ctx, clients, strings.Fields(options[fence.AgentOptionNBDServers])); err != nil {
+	stripeServerIDs := strings.Fields(options[fence.AgentOptionNBDServers])
+	if err := checkCoverage(ctx, clients, stripeServerIDs); err != nil {
 		return 0, err
+	} else if options["action"] == "on" && len(stripeServerIDs) > 0 {
+		clients = slices.DeleteFunc(clients, func(client *controlClient) bool { return !slices.Contains(stripeServerIDs, client.serverID) })
 	}
 	var group errgroup.Group
 	var isWritable atomic.Bool

@@ -40,7 +40,9 @@ type ownedArea struct {
 	// unfinishedBlocks were allocated, but may still be written or logged, or are being filled with zeros.
 	unfinishedBlocks uint64
 	isRetired        bool
-	claimedAt        time.Duration
+	// isKept prevents the release; see KeepAreas.
+	isKept    bool
+	claimedAt time.Duration
 	// firstHole is the block from which the free blocks may be holes of a sparse disk file, or 0 before a search.
 	firstHole uint64
 }
@@ -271,7 +273,7 @@ func (a *Allocator) retireFirstArea() {
 }
 
 func (a *Allocator) releaseIfFinished(area *ownedArea) {
-	if !area.isRetired || area.unfinishedBlocks > 0 {
+	if !area.isRetired || area.unfinishedBlocks > 0 || area.isKept {
 		return
 	}
 	delete(a.areas, area.index)

@@ -187,13 +187,24 @@ func (w *Writer) writePieces(pieces []piece) error {
 	}
 }
 
-// writeSegments repeats a failed write with the same blocks and data, so a late completion of an earlier attempt changes nothing.
+// writeSegments repeats a failed write with the same blocks and data, so a late completion of an earlier attempt changes nothing
+// while the blocks are not reused.
 func (w *Writer) writeSegments(block uint64, segments [][]byte) error {
 	if err := w.CheckDisk(); err != nil {
 		return err
 	}
 	lifetime := w.incarnation.Lifetime
-	err := retryRequest(lifetime, lifetime, func() error { return w.tryWriteSegments(block, segments) })
+	err := retryRequest(lifetime, lifetime, func() error {
+		err := w.tryWriteSegments(block, segments)
+		if errors.Is(err, disk.ErrWriteUnsettled) {
+			run := meta.Run{Block: block}
+			for _, segment := range segments {
+				run.Count += meta.CountBlocks(len(segment))
+			}
+			w.allocator.KeepAreas(run)
+		}
+		return err
+	})
 	w.NoteResult(err)
 	return err
 }

@@ -31,9 +31,6 @@ const BlockSize = 4096
 
 const openFlags = os.O_RDWR | unix.O_CLOEXEC | unix.O_DIRECT | unix.O_DSYNC
 
-// ErrReservationConflict means that the disk rejected a write because of a persistent reservation.
-var ErrReservationConflict = errors.New("the disk has a persistent reservation and this host is not registered")
-
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC32C of data.
@@ -215,18 +212,16 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 		d.writeMutex.Lock()
 		defer d.writeMutex.Unlock()
 	}
-	if !d.avoidsAIOWrites && d.queue.TryWrite(d.descriptor, buffer, offset) {
-		return nil
+	if !d.avoidsAIOWrites {
+		if isWritten, errno := d.queue.TryWrite(d.descriptor, buffer, offset); isWritten {
+			return nil
+		} else if errno != 0 && d.isUnsettled(errno) { // A successful pwrite(2) would hide this attempt.
+			return d.describeWriteError(fmt.Errorf("write %q: %w", d.path, errno), len(buffer), offset)
+		}
 	}
 	defer d.prepareBlockingCall()()
 	_, err := d.file.WriteAt(buffer, offset)
-	if errors.Is(err, unix.EBADE) {
-		err = fmt.Errorf("%w: %w", ErrReservationConflict, err)
-	}
-	if err != nil {
-		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
-	}
-	return nil
+	return d.describeWriteError(err, len(buffer), offset)
 }
 
 // sharesWriteErrors reports whether a direct write can go through the page cache, as on Btrfs. Linux reports a failed

@@ -51,7 +51,8 @@ func TestAWriteIntoAHoleUsesAIOOnExt4(t *testing.T) {
 	require.NoError(t, device.file.Truncate(3*BlockSize))
 	written, read := AllocateAligned(BlockSize), AllocateAligned(BlockSize)
 	copy(written, "data")
-	require.True(t, device.queue.TryWrite(device.descriptor, written, BlockSize))
+	isWritten, errno := device.queue.TryWrite(device.descriptor, written, BlockSize)
+	require.True(t, isWritten, errno)
 	require.NoError(t, device.ReadAt(read, BlockSize))
 	require.Equal(t, written, read)
 }

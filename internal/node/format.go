@@ -57,6 +57,9 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	if err := checkDiskUnused(ctx, config, client, device); err != nil {
 		return err
 	}
+	if err := device.CheckWritable(); err != nil {
+		return fmt.Errorf("the disk refuses writes, so nothing was erased: %w", err)
+	}
 	if err := eraseVolume(ctx, client, previous); err != nil {
 		return err
 	}

@@ -108,18 +108,20 @@ func (q *Queue) deliverCompletions() {
 // Without retriesBlocking it gives up where the kernel would have to block before it starts the transfer.
 // After false the caller uses pread(2), which also tells whether there is an error.
 func (q *Queue) TryRead(descriptor int, buffer []byte, offset int64) bool {
-	return q.tryTransfer(commandRead, descriptor, buffer, offset)
+	return q.tryTransfer(commandRead, descriptor, buffer, offset) == int64(len(buffer))
 }
 
-// TryWrite is TryRead for pwrite(2). It honors O_DSYNC.
-func (q *Queue) TryWrite(descriptor int, buffer []byte, offset int64) bool {
-	return q.tryTransfer(commandWrite, descriptor, buffer, offset)
+// TryWrite is TryRead for pwrite(2). It honors O_DSYNC. errno is the error of the attempt, or 0.
+func (q *Queue) TryWrite(descriptor int, buffer []byte, offset int64) (isWritten bool, errno syscall.Errno) {
+	result := q.tryTransfer(commandWrite, descriptor, buffer, offset)
+	return result == int64(len(buffer)), syscall.Errno(max(-result, 0))
 }
 
-func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offset int64) bool {
+// tryTransfer returns the result of submitAndWait.
+func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offset int64) int64 {
 	s, isOpen := <-q.free
 	if !isOpen {
-		return false
+		return -int64(syscall.EBADF)
 	}
 	defer func() {
 		s.buffer = nil
@@ -132,7 +134,7 @@ func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offse
 	if result == -int64(syscall.EAGAIN) && q.retriesBlocking {
 		result = q.submitAndWait(s, 0)
 	}
-	return result == int64(len(buffer))
+	return result
 }
 
 // submitAndWait returns the number of bytes transferred, or a negated errno.

@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // mountBesideAnotherStore starts a node. runFormat runs format --force on its disk through a second store.
@@ -45,6 +46,20 @@ func TestFormatThroughAnotherStoreSucceedsAfterAnUnmount(t *testing.T) {
 	node, _, _, runFormat := mountBesideAnotherStore(t)
 	node.Terminate()
 	runFormat().RequireSuccess(t)
+}
+
+func TestFormatThatTheDiskRejectsKeepsTheVolume(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 2)
+	node := volume.startNode("a")
+	testfs.WriteFile(t, node.mount+"/file", "saved")
+	node.Terminate()
+
+	volume.fencedServers = volume.servers[1:]
+	require.Zero(t, volume.runAgent("off", "admin"))
+	volume.run("format", "--force").RequireFailure(t, "rejects this node's writes")
+	volume.fencedServers = volume.servers
+	testfs.RequireContent(t, volume.startNode("a").mount+"/file", "saved")
 }
 
 // Nodes of 0.4 and earlier write no member slot, and their volumes have an older superblock.

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
+
+	"github.com/leasefs/leasefs/internal/node"
 )
 
 // mountHelperName is the name of the link to this program that mount(8) runs for the type leasefs.
@@ -17,6 +22,24 @@ const mountHelperPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin
 
 // userspaceMountOptions are interpreted by mount(8) or systemd, as are all that start with "x-".
 var userspaceMountOptions = []string{"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "comment"}
+
+// isMountService reports whether source is that of a mount unit from leasefs-generator.
+func isMountService(source string) bool {
+	return strings.HasPrefix(source, "leasefs-mount@") && strings.HasSuffix(source, ".service")
+}
+
+// startMountService reserves mountPoint, and returns once service serves it or has failed.
+func startMountService(ctx context.Context, service, mountPoint string) error {
+	if err := node.ReserveMountPoint(mountPoint); err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, "systemctl", "start", service)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("start %s: %w", service, err)
+	}
+	return nil
+}
 
 // translateMountHelperArguments converts "DISK MOUNTPOINT [-snv] [-o OPTIONS]" to the arguments of the mount
 // command. An option KEY=VALUE becomes the flag --KEY=VALUE, and one without a value goes to the kernel.

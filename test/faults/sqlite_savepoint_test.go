@@ -3,10 +3,15 @@ package faults
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -75,4 +80,28 @@ func TestSQLiteKeepsFramesWithoutChecksumsAfterACrash(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Without the watchdog nobody kills SQLite, which ignores the error of its unlock.
+func TestSQLiteReportsNoLostCommitAfterFramesWithoutChecksums(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	s := startSQLiteAfterSavepoint(t, insertRow)
+	isCommitted := s.commitWithFault("-shm", func() error {
+		err := s.nodes[0].pause()
+		for child := range strings.FieldsSeq(readThreadFiles(s.nodes[0].getProcess().PID, "children")) {
+			pid, parseErr := strconv.Atoi(child)
+			if err = errors.Join(err, parseErr); parseErr == nil {
+				_ = unix.Kill(pid, unix.SIGKILL) // A child that makes one system call can have exited.
+			}
+		}
+		return errors.Join(err, s.nodes[0].kill(), s.waitForWritersFence())
+	})
+	var violation error
+	if count := s.reader.Execute("SELECT count(*) FROM results WHERE name = 'first';"); isCommitted && count != "1" {
+		violation = fmt.Errorf("the reported commit has %s rows", count)
+	}
+	requireSavedRows(t, s.reader)
+	knownbug.ExpectViolation(t, "L22", "has 0 rows", violation)
 }

@@ -90,3 +90,12 @@ func TestSuccessorOnAnotherBlockDeviceKeepsTheAreas(t *testing.T) {
 		})
 	}
 }
+
+func TestPeerThatHasNotNoticedALostReservationDoesNotBlockARejoin(t *testing.T) {
+	target := &fakeTarget{keys: map[string]reservationKey{}}
+	stalled, method := attachWriter(t, target.createHost(t, "a", "1"), 1), target.createHost(t, "b", "2")
+	w := attachWriter(t, method, 2)
+	target.clearReservations()
+	require.NoError(t, w.Close())
+	require.NoError(t, method.CheckLivePeer(t.Context(), stalled.Identity()))
+}

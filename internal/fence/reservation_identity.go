@@ -96,10 +96,11 @@ func (identity Identity) HasInitiators() bool {
 	return err == nil
 }
 
-// CheckLivePeer also detects a clone that has the WWID of its original, or none.
+// CheckLivePeer also detects a clone that has the WWID of its original, or none. A rejoin skips that: after a loss of the
+// reservation, a peer whose path has stalled stays alive without a key.
 func (m *reservationMethod) CheckLivePeer(_ context.Context, peer Identity) error {
 	target, err := decodeIdentity[reservationTarget](MethodReservation, peer)
-	if err != nil {
+	if w := m.claim.latest.Load(); err != nil || (w != nil && w.closed.Load()) {
 		return err
 	}
 	keys, err := m.readKeys()

@@ -9,3 +9,5 @@
 - **Cost.** One more command for each join. If a volume moves to another unit while the store lists members, those need `fence --force`.
 - **Limits.** Only WWIDs of one type among `naa`, `eui` and `uuid` are compared, because a hypervisor can derive the others from the slot. The first node may mount any copy: the store
   does not record the WWID, which would forbid moving a volume.
+- **Wrong at first.** A rejoin compared the keys too. After a loss of the reservation, one member with a stalled path would then have blocked all others;
+  see `TestPeerThatHasNotNoticedALostReservationDoesNotBlockARejoin`. It still blocks a new mount.

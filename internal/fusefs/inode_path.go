@@ -27,7 +27,7 @@ func (s *Server) isPathOf(path string, inode uint64) bool {
 // no directory's lock. It names a descriptor of this process, so it leads to inode until release is called, even if
 // thread, whose descriptors are searched first, closes or reuses those.
 func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
-	if path, release = s.reopenPath(s.findDescriptorPath(thread, inode), inode); path != "" {
+	if path, release = s.reopenThreadDescriptor(thread, inode); path != "" {
 		return path, release
 	} else if root := s.getRootPath(); root != s.mountPoint { // A reference through a caller is one to its file.
 		if path, release = s.reopenPath(root, inode); path != "" {
@@ -42,6 +42,17 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 		release()
 	}
 	return s.openInInodeDirectory(ctx, inode)
+}
+
+// reopenThreadDescriptor is findInodePath for the descriptors of thread. On some kernels, its execve blocks their links.
+func (s *Server) reopenThreadDescriptor(thread uint32, inode uint64) (string, func()) {
+	var path string
+	var release func()
+	reopen := func() { path, release = s.reopenPath(s.findDescriptorPath(thread, inode), inode) }
+	if thread == 0 || s.proc.InspectUnlessBlocked(thread, reopen, func() { release() }) != nil {
+		return "", func() {}
+	}
+	return path, release
 }
 
 // reopenPath is findInodePath for source, the path of a descriptor that its owner can reuse at any time.

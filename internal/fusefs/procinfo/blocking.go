@@ -68,29 +68,35 @@ func (b *blockedInspections) hasThread(thread uint32) bool {
 	return b.countsByThread[thread] > 0
 }
 
-// inspectUnlessBlocked runs inspect on another goroutine. It returns ErrBlocked if that, or an earlier inspection of thread, is blocked.
-func inspectUnlessBlocked[Result any](r *Reader, thread uint32, inspect func() (Result, error)) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
-	}
+// InspectUnlessBlocked runs inspect on another goroutine. It returns ErrBlocked if that, or an earlier inspection of thread, is blocked.
+// discard follows an inspect that returns after that error.
+func (r *Reader) InspectUnlessBlocked(thread uint32, inspect, discard func()) error {
 	if r.blocked.hasThread(thread) {
-		return *new(Result), ErrBlocked
+		return ErrBlocked
 	}
-	outcomes := make(chan outcome, 1)
+	outcome := make(chan error, 1)
 	go func() {
-		var finished outcome
-		if RunBlockingCall(func() { finished.result, finished.err = inspect() }, func() {
+		if RunBlockingCall(inspect, func() {
 			r.blocked.addCount(thread, 1)
-			outcomes <- outcome{err: ErrBlocked}
+			outcome <- ErrBlocked
 		}) {
 			r.blocked.addCount(thread, -1)
+			discard()
 		} else {
-			outcomes <- finished
+			outcome <- nil
 		}
 	}()
-	received := <-outcomes
-	return received.result, received.err
+	return <-outcome
+}
+
+// inspectUnlessBlocked is Reader.InspectUnlessBlocked for a result that needs no release.
+func inspectUnlessBlocked[Result any](r *Reader, thread uint32, inspect func() (Result, error)) (Result, error) {
+	var result Result
+	var inspectErr error
+	if err := r.InspectUnlessBlocked(thread, func() { result, inspectErr = inspect() }, func() {}); err != nil {
+		return *new(Result), err
+	}
+	return result, inspectErr
 }
 
 // readLockedFile is for a file of thread whose read takes exec_update_lock.

@@ -51,7 +51,11 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 		backlog, dropped := new(backlog), make(chan struct{})
 		go func() {
 			defer close(dropped)
-			dropPages(c.connection.InvalidatePages, c.listInodes(), needsDrop, backlog)
+			var drops sync.WaitGroup
+			for _, inodes := range c.listInodesByAccess() {
+				drops.Go(func() { dropPages(c.connection.InvalidatePages, inodes, needsDrop, backlog) })
+			}
+			drops.Wait()
 		}()
 		go func() {
 			freezing.Lock()
@@ -64,6 +68,21 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 			c.raiseReadOnlySizes(isNeeded)
 		}()
 	}
+}
+
+// listInodesByAccess returns the open files with a writable handle, and the others. Those have no dirty pages, and need a drop of their
+// own: their users would be stopped while they wait for the threads that dirty pages occupy.
+func (c *child) listInodesByAccess() [2]map[uint64]bool {
+	writable, readOnly := map[uint64]bool{}, map[uint64]bool{}
+	for _, file := range c.state.ListFiles() {
+		if file.IsWritable {
+			writable[file.Inode] = true
+			delete(readOnly, file.Inode)
+		} else if !writable[file.Inode] {
+			readOnly[file.Inode] = true
+		}
+	}
+	return [...]map[uint64]bool{writable, readOnly}
 }
 
 // dropACLs makes a read of an ACL through any descriptor send a request, until the lapse at validUntil ends.

@@ -2,6 +2,7 @@ package completeness_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,18 +72,22 @@ func (n *node) writeSynchronously() {
 	n.publish()
 }
 
-func (n *node) refuseWrite() { n.file.NoteWrite(&n.writer); n.file.NoteRefusedWrite(&n.writer) }
-func (n *node) sync()        { n.file.NoteSync(&n.writer); n.commitIfDue() }
-func (n *node) syncReader()  { n.file.NoteSync(new(completeness.Writer)); n.commitIfDue() }
-func (n *node) closeLast()   { n.close(true, true) }
-func (n *node) closeCopy()   { n.close(false, true) }
-func (n *node) closeIdle()   { n.close(false, false) }
-func (n *node) release()     { n.file.NoteRelease(&n.writer) }
-func (n *node) tick()        { n.file.Tick(); n.commitIfDue() }
-func (n *node) fill()        { n.file.NoteWritableFill(&n.writer); n.commitIfDue() }
-func (n *node) lock()        { n.file.NoteLockRequest(&n.writer); n.commitIfDue() }
-func (n *node) unlock()      { n.file.NoteUnlock(); n.commitIfDue() }
-func (n *node) fail()        { n.file.Fail(&n.writer, meta.ConfirmedLoss); n.commitIfDue() }
+func (n *node) refuseWrite() {
+	n.file.NoteWrite(&n.writer)
+	n.file.NoteRefusedChange(&n.writer, syscall.ENOSPC)
+}
+
+func (n *node) sync()       { n.file.NoteSync(&n.writer); n.commitIfDue() }
+func (n *node) syncReader() { n.file.NoteSync(new(completeness.Writer)); n.commitIfDue() }
+func (n *node) closeLast()  { n.close(true, true) }
+func (n *node) closeCopy()  { n.close(false, true) }
+func (n *node) closeIdle()  { n.close(false, false) }
+func (n *node) release()    { n.file.NoteRelease(&n.writer) }
+func (n *node) tick()       { n.file.Tick(); n.commitIfDue() }
+func (n *node) fill()       { n.file.NoteWritableFill(&n.writer); n.commitIfDue() }
+func (n *node) lock()       { n.file.NoteLockRequest(&n.writer); n.commitIfDue() }
+func (n *node) unlock()     { n.file.NoteUnlock(); n.commitIfDue() }
+func (n *node) fail()       { n.file.Fail(&n.writer, meta.ConfirmedLoss); n.commitIfDue() }
 
 // SetExposure implements completeness.ExposureObserver.
 func (n *node) SetExposure(exposure completeness.Exposure) { n.exposure = exposure }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -110,7 +111,7 @@ func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
 // NoteEmptying precedes an ftruncate to size 0, which starts an output unless the handle can read.
 func (f *File) NoteEmptying(w *Writer) {
 	f.update(w, func() {
-		if w.access.IsWriteOnly {
+		if w.forgetFailedChanges(); w.access.IsWriteOnly {
 			w.access.Truncates = true
 			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
 		}
@@ -170,7 +171,7 @@ func (f *File) noteRecovery(w *Writer) {
 // NoteLockRequest finishes a handle without a write, which belongs to a lock file, and takes a new file for a database.
 func (f *File) NoteLockRequest(w *Writer) {
 	f.update(w, func() {
-		if w.writeKind == meta.NewFile {
+		if w.hasRequestedLock = true; w.writeKind == meta.NewFile {
 			w.kind, w.writeKind = min(w.kind, meta.Update), meta.Update
 		}
 		if !w.hasWritten {
@@ -201,11 +202,13 @@ func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
 }
 
 // NoteClose precedes the publication for the close of one descriptor. isWriter means that the closing process has written through w.
-// The close must fail if it marks the file, because it then saves nothing.
-func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (marksFile bool) {
+// The close must fail with errno unless that is 0, because it then saves nothing.
+func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno) {
 	f.update(w, func() {
 		w.runningCloseCount++
-		marksFile = (isWriter || isLast) && f.markRefusedWrite(w)
+		if isWriter || isLast {
+			errno = f.markFailedChanges(w)
+		}
 		if w.reopen(); isLast {
 			closedKind := w.kind
 			f.closeLast(w)
@@ -214,20 +217,12 @@ func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (marksFile bool) {
 			f.save()
 		}
 	})
-	return marksFile
+	return errno
 }
 
 // FinishClose follows each NoteClose, right before the reply.
 func (f *File) FinishClose(w *Writer) {
 	f.update(w, func() { w.runningCloseCount, w.closedTickCount = w.runningCloseCount-1, 0 })
-}
-
-func (f *File) markRefusedWrite(w *Writer) (isMarked bool) {
-	if isMarked = w.hasRefusedWrite && (w.access.getKind() == meta.Output || w.writeKind == meta.NewFile); isMarked {
-		f.addLoss(meta.ConfirmedLoss, meta.Update)
-	}
-	w.hasRefusedWrite = false
-	return isMarked
 }
 
 func (f *File) closeLast(w *Writer) {
@@ -255,7 +250,7 @@ func (f *File) FinishReleased() {
 	defer f.mutex.Unlock()
 	for _, w := range f.writers {
 		if w.isReleased {
-			f.markRefusedWrite(w)
+			f.markFailedChanges(w)
 			f.closeLast(w)
 		}
 	}
@@ -276,7 +271,7 @@ func (f *File) Tick() {
 // Close removes w.
 func (f *File) Close(w *Writer) {
 	f.update(w, func() {
-		f.markRefusedWrite(w)
+		f.markFailedChanges(w)
 		f.closeLast(w)
 		f.remove(w)
 	})
@@ -287,17 +282,14 @@ func (f *File) remove(w *Writer) {
 	f.writers = slices.DeleteFunc(f.writers, func(other *Writer) bool { return other == w })
 }
 
-// NoteRefusedWrite follows the NoteWrite of a write that a reserve has refused, after which the handle stays usable. The next close by a
-// writing process marks an output. Programs drop that error, and stdio's next buffer has the same offset as a repetition.
-func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.hasRefusedWrite = true }) }
-
 // Fail removes a handle whose later calls all fail. If it is unfinished, it never will be finished, so the file is marked with state.
 func (f *File) Fail(w *Writer, state meta.LossState) { f.update(w, func() { f.fail(w, state) }) }
 
 func (f *File) fail(w *Writer, state meta.LossState) {
 	switch {
-	case w.kind == meta.Finished:
-	case w.hasUnsavedWrite:
+	case w.kind == meta.Finished && len(w.unrepeated) == 0:
+		w.hasFailedWithoutMark = true
+	case w.hasUnsavedWrite || len(w.unrepeated) > 0:
 		f.addLoss(state, meta.Update)
 	default:
 		f.addLoss(state, meta.Finished) // Its open may not have had an effect yet.
@@ -357,6 +349,9 @@ func (f *File) EndIncarnation(isListed, keepsWriters bool) (failed []*Writer) {
 	}
 	f.mayHaveEntry.Store(false)
 	f.setCommittedKind(meta.Finished)
+	for _, w := range failed {
+		w.hasFailedWithoutMark = !isListed && f.unstored.totalLoss.kind == meta.Finished
+	}
 	if f.unstored.save, f.unstored.recovery = 0, 0; isListed || f.unstored.totalLoss.kind == meta.Finished {
 		f.clearLoss()
 	}

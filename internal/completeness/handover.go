@@ -1,6 +1,12 @@
 package completeness
 
-import "github.com/leasefs/leasefs/internal/meta"
+import (
+	"cmp"
+	"slices"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
 
 // WriterState is a Writer without running calls or unstored events, for another process.
 type WriterState struct {
@@ -11,6 +17,10 @@ type WriterState struct {
 	HasRefusedWrite, HasSeenOtherWriter, HasWritablePages bool
 	IsLockHolder, HasUnlockedWriter                       bool
 	CommitOffset                                          uint64
+	// Refusal is 0 from a release that knows only ENOSPC.
+	Refusal                                               syscall.Errno
+	Unrepeated                                            []ChangeID
+	HasRequestedLock, HasFailedFill, HasFailedWithoutMark bool
 }
 
 // Export returns the state of w.
@@ -20,14 +30,19 @@ func (f *File) Export(w *Writer) WriterState {
 	return WriterState{
 		Access: w.access, IsActive: w.isActive, Kind: w.kind, WriteKind: w.writeKind, ClosedKind: w.closedKind,
 		IsUsed: w.isUsed, HasWritten: w.hasWritten, HasUnsavedWrite: w.hasUnsavedWrite,
-		HasRefusedWrite: w.hasRefusedWrite, HasSeenOtherWriter: w.hasSeenOtherWriter, HasWritablePages: w.hasWritablePages,
+		HasRefusedWrite: w.refusal != 0, HasSeenOtherWriter: w.hasSeenOtherWriter, HasWritablePages: w.hasWritablePages,
 		IsLockHolder: w.isLockHolder, HasUnlockedWriter: w.hasUnlockedWriter, CommitOffset: w.commits.GetCommitOffset(),
+		Refusal: w.refusal, Unrepeated: slices.Clone(w.unrepeated),
+		HasRequestedLock: w.hasRequestedLock, HasFailedFill: w.hasFailedFill, HasFailedWithoutMark: w.hasFailedWithoutMark,
 	}
 }
 
 // Import is Open for a result of Export.
 func (f *File) Import(w *Writer, state WriterState) {
 	if !state.IsActive {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		w.access, w.writeKind, w.hasRequestedLock, w.hasFailedWithoutMark = state.Access, state.WriteKind, state.HasRequestedLock, state.HasFailedWithoutMark
 		return
 	}
 	f.Open(w, state.Access, state.HasSeenOtherWriter)
@@ -35,7 +50,11 @@ func (f *File) Import(w *Writer, state WriterState) {
 	f.update(w, func() {
 		w.kind, w.writeKind, w.closedKind = state.Kind, state.WriteKind, state.ClosedKind
 		w.isUsed, w.hasWritten, w.hasUnsavedWrite = state.IsUsed, state.HasWritten, state.HasUnsavedWrite
-		w.hasRefusedWrite, w.hasWritablePages = state.HasRefusedWrite, state.HasWritablePages
+		w.hasWritablePages, w.hasRequestedLock, w.hasFailedFill = state.HasWritablePages, state.HasRequestedLock, state.HasFailedFill
+		if w.unrepeated = state.Unrepeated; state.HasRefusedWrite {
+			w.refusal = cmp.Or(state.Refusal, syscall.ENOSPC)
+		}
+		w.hasUnrepeated.Store(len(w.unrepeated) > 0)
 		w.isLockHolder, w.hasUnlockedWriter = state.IsLockHolder, state.HasUnlockedWriter
 	})
 }

@@ -1,6 +1,9 @@
 package completeness
 
 import (
+	"sync/atomic"
+	"syscall"
+
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/sqlitewal"
 )
@@ -46,7 +49,15 @@ type Writer struct {
 	// isUsed means that a change, close, sync or lock request has followed the open.
 	isUsed                      bool
 	hasWritten, hasUnsavedWrite bool
-	hasRefusedWrite             bool
+	hasRequestedLock            bool
+	// refusal, unless it is 0, fails the next close by a writer.
+	refusal syscall.Errno
+	// unrepeated has the arguments of NoteRepeatableFailure that NoteChange has not seen since. hasUnrepeated is true unless it is empty.
+	unrepeated    []ChangeID
+	hasUnrepeated atomic.Bool
+	hasFailedFill bool
+	// hasFailedWithoutMark means that the handle fails every call, and that the file has got no mark for that.
+	hasFailedWithoutMark bool
 	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
 	hasSeenOtherWriter bool
 	// observer, unless it is nil, has reportedExposure.
@@ -62,7 +73,11 @@ func (w *Writer) noteWrite() {
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }
 
-func (w *Writer) finish() { w.kind, w.closedKind, w.isUsed = meta.Finished, meta.Finished, true }
+func (w *Writer) finish() {
+	if w.isUsed = true; len(w.unrepeated) == 0 {
+		w.kind, w.closedKind = meta.Finished, meta.Finished
+	}
+}
 
 // reopen follows evidence that the presumed last close has left a descriptor.
 func (w *Writer) reopen() { w.kind, w.closedKind = max(w.kind, w.closedKind), meta.Finished }

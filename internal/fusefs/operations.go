@@ -77,23 +77,19 @@ func (i interruption) Err() error {
 var errInterrupted = errors.Join(context.Canceled, errors.New("interrupted by a signal"))
 
 func toStatus(err error) fuse.Status {
-	// An errno from the disk arrives wrapped, and must not be taken for the outcome of the call.
-	errno, isErrno := err.(syscall.Errno) //nolint:errorlint // See above.
 	switch {
 	case err == nil:
 		return fuse.OK
-	case isErrno:
-		return fuse.Status(errno)
 	case errors.Is(err, vfs.ErrSuspended):
 		return deferredStatus
 	case errors.Is(err, errInterrupted):
 		return fuse.EINTR
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, kv.ErrStoreFull):
-		return fuse.Status(syscall.ENOSPC)
-	case !errors.Is(err, kv.ErrFenced):
+	}
+	errno := vfs.GetErrno(err)
+	if errno == syscall.EIO && err != error(errno) && !errors.Is(err, kv.ErrFenced) { //nolint:errorlint // A plain EIO has no cause to log.
 		slog.Warn("a call failed with EIO", "error", err)
 	}
-	return fuse.EIO
+	return fuse.Status(errno)
 }
 
 func (o *operations) getInode(nodeID uint64) uint64 { return o.server.directories.GetInode(nodeID) }

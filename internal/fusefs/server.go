@@ -233,7 +233,7 @@ func (s *Server) forwardInterrupt(unique uint64) {
 }
 
 // scheduleInterrupt cancels a request after remaining, or once the node has been unhealthy at both ends of an interruptDelay.
-// A single check could fall into the short lapse of an election.
+// A single check could fall into the short lapse of an election. As on ext4, only a fatal signal ends a write, because stdio drops its buffer after EINTR.
 func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUnhealthy bool) {
 	time.AfterFunc(min(interruptDelay, remaining), func() {
 		if remaining == healthyInterruptDelay {
@@ -241,6 +241,9 @@ func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUn
 		}
 		isUnhealthy := s.operations.fs.CheckHealth() != nil
 		isDue := remaining <= interruptDelay || (wasUnhealthy && isUnhealthy)
+		if thread, opcode, _ := s.device.FindCaller(unique); isDue && opcode == transport.OpWrite {
+			isDue, remaining = s.isEndedBySignal(thread), 2*interruptDelay
+		}
 		if s.device.Interrupt(unique, func(uint32) bool { return isDue }) && !isDue {
 			s.scheduleInterrupt(unique, remaining-interruptDelay, isUnhealthy)
 		}
@@ -304,15 +307,24 @@ func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 		return status
 	}
 	waitAfterMachinePause()
-	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
-		return toStatus(err)
-	} else if err := s.checkOpen(interruption(cancel), e.request); err != nil {
-		return toStatus(err)
-	}
 	if header := e.request.GetHeader(); isTruncation(e.request) {
 		unique := header.Unique
 		interrupt := func() { s.device.Interrupt(unique, func(uint32) bool { return true }) }
 		defer s.operations.fs.GetKernelCopies().StartTruncationRequest(s.operations.getInode(header.NodeId), interrupt)()
+		s.noteTruncationStart(e.request)
+	}
+	status := s.checkAndRun(cancel, e)
+	if !status.Ok() {
+		s.reportFailure(e, status)
+	}
+	return status
+}
+
+func (s *Server) checkAndRun(cancel <-chan struct{}, e *exchange) fuse.Status {
+	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
+		return toStatus(err)
+	} else if err := s.checkOpen(interruption(cancel), e.request); err != nil {
+		return toStatus(err)
 	}
 	if s.waitForAbandoned(interruption(cancel), e.request, e.claim) != nil {
 		return fuse.EINTR

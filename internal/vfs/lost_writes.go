@@ -2,13 +2,10 @@ package vfs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 
 	"github.com/leasefs/leasefs/internal/completeness"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
@@ -43,29 +40,6 @@ func reportFailedPublication(n *inode, cause error) {
 	slog.Warn("buffered writes were not published", "inode", n.GetNumber(), "error", cause)
 	metrics.FailedPublication.Inc()
 	n.failWriters(cause)
-}
-
-// isIOError reports whether err, which a write with ctx returns, is neither an outcome that POSIX defines nor a request to repeat the call.
-func isIOError(ctx context.Context, err error) bool {
-	if errors.Is(err, kv.ErrFenced) {
-		return true
-	}
-	errno, isErrno := errors.AsType[syscall.Errno](err)
-	return !errors.Is(err, ErrAmbiguousOffset) && !errors.Is(err, ctx.Err()) && (!isErrno || errno == syscall.EIO)
-}
-
-// failUnsynchronizedWrite fails h, whose later writes would follow a gap, and marks the file. Programs drop the errors of
-// such writes, as exit(3) does for the last buffer of stdio.
-func (h *Handle) failUnsynchronizedWrite(cause error) {
-	h.inode.completeness.NoteWrite(&h.writer)
-	h.fail(cause)
-}
-
-// ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err.
-func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
-	if errors.Is(err, kv.ErrFenced) && !h.writer.MustBeSynchronous(offset) {
-		h.failUnsynchronizedWrite(err)
-	}
 }
 
 // syncChanges is the Sync of a handle that has changed the file. It fails if its own changes are lost, and once for a

@@ -13,6 +13,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -49,7 +50,10 @@ func TestWriteToARegisteredFileWithAnOverwrittenEntryIsRefused(t *testing.T) {
 		return length, errors.Join(err, closeErr)
 	})
 	require.ErrorIs(t, err, unix.EOPNOTSUPP)
-	testfs.RequireContent(t, cluster.GetMount(1, "f"), "")
+	path := cluster.GetMount(1, "f")
+	require.ErrorIs(t, os.Rename(path, path+".out"), unix.EIO, "the output lacks the refused write")
+	require.NoError(t, unix.Removexattr(path, meta.LostWritesXattr))
+	testfs.RequireContent(t, path, "")
 }
 
 // The kernel writes a core dump page by page, through a file that has no descriptor either.

@@ -2,9 +2,10 @@ package completeness
 
 import "github.com/leasefs/leasefs/internal/sqlitewal"
 
-// NoteName sets IsDatabase from the file's name, which may be empty.
+// NoteName sets IsDatabase and IsRebuilt from the file's name, which may be empty.
 func (a *Access) NoteName(name string) {
 	a.IsDatabase = !a.IsWriteOnly && sqlitewal.IsJournalName(name)
+	a.IsRebuilt = sqlitewal.IsIndexName(name)
 }
 
 // MustBeSynchronous reports whether the program takes a write at offset for durable without a later call that could report its loss.

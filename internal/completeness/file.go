@@ -31,7 +31,7 @@ type File struct {
 	eventCount uint64
 	// committedKind is Exposure.Committed.
 	committedKind meta.WriterKind
-	predecessor   atomic.Uint64
+	inheritance   atomic.Pointer[inheritance]
 }
 
 // Receipt has the events that a version of a record includes. Each is the number of its latest occurrence, or 0.
@@ -112,6 +112,7 @@ func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
 func (f *File) NoteEmptying(w *Writer) {
 	f.update(w, func() {
 		if w.forgetFailedChanges(); w.access.IsWriteOnly {
+			w.stream, w.hasSeenData = HTSStream{}, false
 			w.access.Truncates = true
 			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
 		}
@@ -150,11 +151,11 @@ func (f *File) NoteSync(w *Writer) {
 		f.save()
 	}
 	for _, other := range f.writers {
-		if other == w || max(other.kind, other.closedKind) < meta.Output {
+		if (other == w && !w.stream.lacksEnd()) || max(other.kind, other.closedKind) < meta.Output {
 			other.finish()
 		}
 	}
-	if w.isActive {
+	if w.isActive && w.stream.Format == 0 {
 		w.writeKind = meta.Update
 		f.noteRecovery(w)
 	}
@@ -197,7 +198,7 @@ func (f *File) NoteUnlock() {
 
 // DependsOnLastClose reports whether NoteClose uses its parameter isLast.
 func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
-	f.update(w, func() { depends = max(w.kind, w.closedKind) != meta.Finished })
+	f.update(w, func() { depends = max(w.kind, w.closedKind) != meta.Finished || w.continuesAfterClose() })
 	return depends
 }
 
@@ -209,7 +210,10 @@ func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno)
 		if isWriter || isLast {
 			errno = f.markFailedChanges(w)
 		}
-		if w.reopen(); isLast {
+		if w.reopen(); isWriter && !isLast && w.continuesAfterClose() {
+			w.kind = meta.Output
+		}
+		if w.isPresumedClosed = isLast; isLast {
 			closedKind := w.kind
 			f.closeLast(w)
 			w.closedKind = closedKind
@@ -241,6 +245,38 @@ func (f *File) NoteWritableFill(w *Writer) {
 	})
 }
 
+// NoteWriteback is NoteWrite for the stores to a mapping. In a file with advisory locks, those before the last unlock are finished.
+func (f *File) NoteWriteback(w *Writer, hasExclusiveLock bool) {
+	f.update(w, func() {
+		usesLocks := slices.ContainsFunc(f.writers, func(other *Writer) bool { return other.hasRequestedLock })
+		if !w.isReleased && !w.access.IsRebuilt && (hasExclusiveLock || !usesLocks) {
+			hasOnlyStores := w.hasOnlyStores || (max(w.kind, w.closedKind) == meta.Finished)
+			w.noteWrite()
+			w.hasOnlyStores = hasOnlyStores
+		}
+	})
+}
+
+// NoteInheritance precedes NoteClose. isInherited means that a child has a descriptor which an execve would close.
+func (f *File) NoteInheritance(w *Writer, isInherited bool) {
+	f.update(w, func() { w.isInherited = isInherited })
+}
+
+// NoteNewName precedes a rename or link on this node, which confirms each presumed last close that no write has followed.
+// The remaining descriptors are then those of idle children. It also finishes the stores that it has written back.
+func (f *File) NoteNewName() (hasFinished bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		if (w.isPresumedClosed && !w.hasWritablePages && w.runningCloseCount == 0) || (w.hasOnlyStores && w.kind == meta.Update) {
+			hasFinished = hasFinished || w.kind != meta.Finished
+			w.finish()
+		}
+	}
+	f.reportExposures()
+	return hasFinished
+}
+
 // NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
 func (f *File) NoteRelease(w *Writer) { f.update(w, func() { w.isReleased = true }) }
 
@@ -250,19 +286,19 @@ func (f *File) FinishReleased() {
 	defer f.mutex.Unlock()
 	for _, w := range f.writers {
 		if w.isReleased {
-			f.markFailedChanges(w)
+			_ = f.markFailedChanges(w) // No call returns it.
 			f.closeLast(w)
 		}
 	}
 }
 
 // Tick is periodic. It revises a presumed last close that no release has followed: the descriptor has passed through a socket, or to
-// a child that executes no program. A handle that can read may remain for a mapping, so it needs a NoteWritableFill.
+// a child that executes no program. A handle that can read may remain for a mapping, so it needs a NoteWritableFill or NoteInheritance.
 func (f *File) Tick() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, w := range f.writers {
-		if w.closedTickCount++; w.runningCloseCount == 0 && w.closedTickCount >= reopenTickCount && (w.access.IsWriteOnly || w.hasWritablePages) && !w.isReleased {
+		if w.closedTickCount++; w.runningCloseCount == 0 && w.closedTickCount >= reopenTickCount && (w.access.IsWriteOnly || w.hasWritablePages || w.isInherited) && !w.isReleased {
 			w.reopen()
 		}
 	}
@@ -271,7 +307,7 @@ func (f *File) Tick() {
 // Close removes w.
 func (f *File) Close(w *Writer) {
 	f.update(w, func() {
-		f.markFailedChanges(w)
+		_ = f.markFailedChanges(w) // No call returns it.
 		f.closeLast(w)
 		f.remove(w)
 	})

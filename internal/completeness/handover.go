@@ -18,9 +18,12 @@ type WriterState struct {
 	IsLockHolder, HasUnlockedWriter                       bool
 	CommitOffset                                          uint64
 	// Refusal is 0 from a release that knows only ENOSPC.
-	Refusal                                               syscall.Errno
-	Unrepeated                                            []ChangeID
-	HasRequestedLock, HasFailedFill, HasFailedWithoutMark bool
+	Refusal                                                   syscall.Errno
+	Unrepeated                                                []ChangeID
+	HasRequestedLock, HasFailedFill, HasFailedWithoutMark     bool
+	IsPresumedClosed, IsInherited, HasSeenData, HasOnlyStores bool
+	LastProcess                                               uint32
+	Stream                                                    HTSStream
 }
 
 // Export returns the state of w.
@@ -34,6 +37,8 @@ func (f *File) Export(w *Writer) WriterState {
 		IsLockHolder: w.isLockHolder, HasUnlockedWriter: w.hasUnlockedWriter, CommitOffset: w.commits.GetCommitOffset(),
 		Refusal: w.refusal, Unrepeated: slices.Clone(w.unrepeated),
 		HasRequestedLock: w.hasRequestedLock, HasFailedFill: w.hasFailedFill, HasFailedWithoutMark: w.hasFailedWithoutMark,
+		IsPresumedClosed: w.isPresumedClosed, IsInherited: w.isInherited, HasSeenData: w.hasSeenData, LastProcess: w.lastProcess, Stream: w.stream,
+		HasOnlyStores: w.hasOnlyStores,
 	}
 }
 
@@ -54,19 +59,30 @@ func (f *File) Import(w *Writer, state WriterState) {
 		if w.unrepeated = state.Unrepeated; state.HasRefusedWrite {
 			w.refusal = cmp.Or(state.Refusal, syscall.ENOSPC)
 		}
+		w.isPresumedClosed, w.isInherited, w.hasSeenData = state.IsPresumedClosed, state.IsInherited, state.HasSeenData
+		w.lastProcess, w.stream, w.hasOnlyStores = state.LastProcess, state.Stream, state.HasOnlyStores
 		w.hasUnrepeated.Store(len(w.unrepeated) > 0)
 		w.isLockHolder, w.hasUnlockedWriter = state.IsLockHolder, state.HasUnlockedWriter
 	})
 }
 
-// SetPredecessor names the incarnation whose handles are imported, which has published all its writes. 0 ends that.
-func (f *File) SetPredecessor(incarnation uint64) { f.predecessor.Store(incarnation) }
+// inheritance is a reload, in which heir imports the handles of predecessor.
+type inheritance struct{ predecessor, heir uint64 }
 
-// Inherit gives the predecessor's entry to incarnation. It precedes MarkRevokedWriters.
+// SetPredecessor names the incarnation whose handles heir imports, which has published all its writes. 0 ends that.
+func (f *File) SetPredecessor(predecessor, heir uint64) {
+	f.inheritance.Store(&inheritance{predecessor, heir})
+}
+
+// Inherit gives the predecessor's entry to incarnation if that is its heir. It precedes MarkRevokedWriters. For any later
+// incarnation the handles have failed, and the entry is their mark.
 func (f *File) Inherit(record *meta.Inode, incarnation uint64) {
-	predecessor := f.predecessor.Load()
-	if entry := findEntry(record, predecessor); entry.Kind != meta.Finished {
+	reload := f.inheritance.Load()
+	if reload == nil || reload.heir != incarnation {
+		return
+	}
+	if entry := findEntry(record, reload.predecessor); entry.Kind != meta.Finished {
 		setEntry(record, incarnation, max(entry.Kind, GetEntry(record, incarnation)), entry.IsLockHolder)
-		removeEntry(record, predecessor)
+		removeEntry(record, reload.predecessor)
 	}
 }

@@ -14,6 +14,8 @@ type Access struct {
 	Creates, Truncates    bool
 	// IsDatabase means that the file's name shows a program that recovers it after a crash.
 	IsDatabase bool
+	// IsRebuilt means that the file's name shows an index that its program rebuilds from a log.
+	IsRebuilt bool
 	// IsProgram means that the file has an execute permission. Its entry precedes any write, so that no other node runs it.
 	IsProgram bool
 	// Node identifies the node across its incarnations. It must not be 0 with IsAppend.
@@ -46,6 +48,14 @@ type Writer struct {
 	closedKind                   meta.WriterKind
 	closedTickCount              int
 	isReleased, hasWritablePages bool
+	// isPresumedClosed means that no write has followed a presumed last close. isInherited is from NoteInheritance.
+	isPresumedClosed, isInherited bool
+	// hasOnlyStores means that only NoteWriteback has made the handle unfinished.
+	hasOnlyStores bool
+	// lastProcess is from NoteWriterProcess. hasSeenData means that stream has seen a write since that has changed.
+	lastProcess uint32
+	hasSeenData bool
+	stream      HTSStream
 	// isUsed means that a change, close, sync or lock request has followed the open.
 	isUsed                      bool
 	hasWritten, hasUnsavedWrite bool
@@ -69,7 +79,7 @@ type Writer struct {
 }
 
 func (w *Writer) noteWrite() {
-	w.isUsed, w.hasWritten, w.hasUnsavedWrite = true, true, true
+	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isPresumedClosed, w.hasOnlyStores = true, true, true, false, false
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }
 

@@ -28,6 +28,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 		if err := handle.PublishEarlierWrites(); err != nil {
 			return 0, toStatus(err)
 		}
+		handle.NoteWriteback()
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
 	mayBeLaterPiece := handle.history.shortWrites.startRequest(describeWriteRequest(in))

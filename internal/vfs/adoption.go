@@ -96,7 +96,7 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 	s, inodes := fs.session.Load(), map[*inode]bool{}
 	for _, imported := range fs.imported {
 		h := imported.handle
-		h.inode.completeness.SetPredecessor(s.Predecessor)
+		h.inode.completeness.SetPredecessor(s.Predecessor, s.ID)
 		h.inode.completeness.Import(&h.writer, imported.writer)
 		if imported.isSubscribed {
 			h.subscribe()
@@ -172,7 +172,7 @@ func adoptAdvisoryLocks(s *session, n *inode) error {
 }
 
 func adoptEntry(ctx context.Context, s *session, n *inode) error {
-	defer n.completeness.SetPredecessor(0)
+	defer n.completeness.SetPredecessor(0, 0)
 	if record := n.GetRecord(); record != nil && (completeness.GetEntry(record, s.Predecessor) != meta.Finished || n.isCompletenessDue(s)) {
 		if err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
 			_, err := t.Edit(&n.Inode)

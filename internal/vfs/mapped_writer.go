@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
@@ -64,8 +65,13 @@ func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBl
 // publishStoresBeforeNewName is ReleaseIfMapped for a rename or link, for which the kernel writes no page back. The release marks
 // the file if a writeback fails, and continues after ctx has ended.
 func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) error {
-	if !n.kernel.MayHaveDirtyPages() {
+	if n.kernel.MayHaveDirtyPages() {
+		if err := s.runDetached(ctx, n, func() error { return s.inodeLocks.ReleaseIfMapped(&n.lock) }); err != nil {
+			return err
+		}
+	}
+	if !n.completeness.NoteNewName() {
 		return nil
 	}
-	return s.runDetached(ctx, n, func() error { return s.inodeLocks.ReleaseIfMapped(&n.lock) })
+	return s.storeCompleteness(ctx, n, filedata.KeepLock)
 }

@@ -25,6 +25,7 @@ type publication struct {
 
 func (t *publication) WaitForWriters(cached *metacache.Inode) error {
 	n := getInode(cached)
+	n.completeness.NoteNewName()
 	n.completeness.FinishReleased() // The edit of the record removes the entry.
 	if err := t.requirePublishedStores(n); err != nil {
 		return err

@@ -52,5 +52,9 @@ func (h *Handle) StartWrite(owner uint64) (finish func()) {
 
 // IdentifyWriter is writeowner.Table.IdentifyWriter.
 func (h *Handle) IdentifyWriter(owner uint64, readProcessID func() uint32) {
-	h.fs.session.Load().writeOwners.IdentifyWriter(h, owner, readProcessID)
+	h.fs.session.Load().writeOwners.IdentifyWriter(h, owner, func() uint32 {
+		process := readProcessID()
+		h.inode.completeness.NoteWriterProcess(&h.writer, process)
+		return process
+	})
 }

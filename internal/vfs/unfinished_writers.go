@@ -247,6 +247,11 @@ func serveWriterProbe(s *session, probe kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(probe.Key, 1))
 	defer s.fs.table.release(n)
 	_ = n.storeRelease(s.Lifetime, s) // After a failure the entry stays, as for an open file.
+	if lock.IsEntryRequest(probe) {
+		if err := s.restoreEntry(s.Lifetime, n); err != nil && !metacache.IsGone(err) {
+			return
+		}
+	}
 	n.subscription.NoteProbe()
 	if n.storeLoss(s.Lifetime, s); !n.completeness.HasLoss() && !s.fs.config.Kernel.HasConnectionEnded() {
 		var operation kv.Operation

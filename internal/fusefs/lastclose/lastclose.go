@@ -34,6 +34,8 @@ type File struct {
 	mutex sync.Mutex
 	// holders has a thread of each process that had a descriptor when it was last inspected.
 	holders []uint32
+	// mayBeInherited is the result of MayBeInherited.
+	mayBeInherited bool
 }
 
 // Open runs while the thread opener waits for the open of inode on device.
@@ -65,10 +67,16 @@ func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32, matcher Matcher
 
 // isOpenInOtherProcess requires f.mutex, and updates f.holders.
 func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, matcher Matcher, process, closer uint32) bool {
-	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, matcher, holder, true) })
+	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, matcher, holder) })
+	f.mayBeInherited = false
 	for _, descendant := range proc.ListNewDescendants(process, f.idsAtOpen) {
-		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, matcher, descendant, false) {
+		if slices.Contains(f.holders, descendant) {
+			continue
+		}
+		if descriptors, err := proc.FindWritableDescriptors(descendant, f.inode); err != nil || f.isAmong(proc, matcher, descendant, descriptors, false) {
 			f.holders = append(f.holders, descendant)
+		} else if len(descriptors) > 0 {
+			f.mayBeInherited = true
 		}
 	}
 	if len(f.holders) > 0 || process == f.openerProcess {
@@ -76,12 +84,20 @@ func (f *File) isOpenInOtherProcess(proc *procinfo.Reader, matcher Matcher, proc
 	}
 	// The thread that has opened the file may have ended before its process.
 	parent := proc.ReadParentID(closer)
-	return parent != 0 && f.hasDescriptor(proc, matcher, parent, true)
+	return (parent != 0 && f.hasDescriptor(proc, matcher, parent)) ||
+		(f.openerProcess != 0 && f.openerProcess != parent && f.hasDescriptor(proc, matcher, f.openerProcess))
 }
 
-func (f *File) hasDescriptor(proc *procinfo.Reader, matcher Matcher, thread uint32, countsCloseOnExec bool) bool {
+// MayBeInherited follows an IsLastClose that was true. It reports whether that has disregarded a descendant's descriptor of the inode.
+func (f *File) MayBeInherited() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.mayBeInherited
+}
+
+func (f *File) hasDescriptor(proc *procinfo.Reader, matcher Matcher, thread uint32) bool {
 	descriptors, err := proc.FindWritableDescriptors(thread, f.inode)
-	return err != nil || f.isAmong(proc, matcher, thread, descriptors, countsCloseOnExec)
+	return err != nil || f.isAmong(proc, matcher, thread, descriptors, true)
 }
 
 func (f *File) isAmong(proc *procinfo.Reader, matcher Matcher, thread uint32, descriptors []procinfo.WritableDescriptor, countsCloseOnExec bool) bool {

@@ -1,0 +1,101 @@
+package completeness_test
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// writeData is a write of data at the end of the file.
+func writeData(data string) step {
+	return func(n *node) {
+		n.file.NoteData(&n.writer, n.record.Size+n.bufferedBytes, []byte(data))
+		n.write()
+		n.bufferedBytes += uint64(len(data)) - 1
+	}
+}
+
+func startProcess(process uint32) step {
+	return func(n *node) { n.file.NoteWriterProcess(&n.writer, process) }
+}
+
+func writeBack(hasExclusiveLock bool) step {
+	return func(n *node) { n.file.NoteWriteback(&n.writer, hasExclusiveLock); n.publish() }
+}
+
+func inherit(n *node)  { n.file.NoteInheritance(&n.writer, true) }
+func rename(n *node)   { n.file.NoteNewName(); n.commitIfDue() }
+func failFill(n *node) { n.file.NoteFailedFill(&n.writer) }
+
+// reload moves the handle to a new File of the same incarnation.
+func reload(n *node) {
+	state := n.file.Export(&n.writer)
+	n.file = completeness.File{}
+	n.file.Import(&n.writer, state)
+}
+
+func TestOnlyTheWriterFinishesItsFile(t *testing.T) {
+	writeHex := func(text string) step {
+		data, err := hex.DecodeString(text)
+		require.NoError(t, err)
+		return writeData(string(data))
+	}
+	// samtools 1.16 has written these bytes.
+	bgzfBlock, bgzfEnd := writeHex("1f8b08040000000000ff06004243020080007372"), writeHex("1f8b08040000000000ff0600424302001b0003000000000000000000")
+	cramHeader, cramEnd := writeHex("4352414d03006f00"), writeHex("0f000000ffffffff0fe0454f4600000000010005bdd94f0001000606010001000100ee63014b")
+	samHeader, samRecord, text := writeData("@HD\tVN:1.6\n@SQ\tSN:c\n"), writeData("read\t4\t@\n"), writeData("text\n")
+	first, second := startProcess(10), startProcess(11)
+	for name, testCase := range map[string]struct {
+		access completeness.Access
+		steps  []step
+		kind   meta.WriterKind
+	}{
+		"SAM header":                      {create, []step{samHeader, sync}, meta.Output},
+		"SAM header in pieces":            {create, []step{writeData("@HD\tV"), writeData("N:1.6\n"), sync}, meta.Output},
+		"SAM header across a reload":      {create, []step{samHeader, reload, sync}, meta.Output},
+		"SAM header, closed":              {create, []step{samHeader, sync, closeLast}, meta.Finished},
+		"SAM record after the header":     {create, []step{samHeader, sync, samRecord}, meta.Output},
+		"SAM records, synced":             {create, []step{samHeader, sync, samRecord, sync}, meta.Finished},
+		"SAM records of one child":        {create, []step{samHeader, sync, samRecord, sync, closeCopy}, meta.Output},
+		"CRAM header":                     {create, []step{cramHeader, sync}, meta.Output},
+		"CRAM with its end":               {create, []step{cramHeader, sync, text, cramEnd, sync}, meta.Finished},
+		"BGZF synced in the middle":       {create, []step{bgzfBlock, sync, bgzfBlock, sync}, meta.Output},
+		"BGZF with its end":               {create, []step{bgzfBlock, sync, bgzfEnd, sync}, meta.Finished},
+		"BGZF inside another format":      {create, []step{text, bgzfBlock, sync}, meta.Finished},
+		"log synced once":                 {appendTo, []step{first, text, sync}, meta.Finished},
+		"log written after its sync":      {appendTo, []step{first, text, sync, first, text}, meta.Update},
+		"synced before the first write":   {create, []step{sync, first, text}, meta.Update},
+		"next program after a sync":       {create, []step{first, text, sync, closeCopy, second, text}, meta.Output},
+		"next program across a reload":    {create, []step{first, text, sync, reload, second, text}, meta.Output},
+		"next program that syncs":         {create, []step{first, text, sync, second, text, sync, text}, meta.Update},
+		"database of several processes":   {truncate, []step{first, text, sync, second, text}, meta.Update},
+		"recalled stores":                 {update, []step{fill, writeBack(false)}, meta.Update},
+		"recalled stores, synced":         {update, []step{fill, writeBack(false), sync}, meta.Finished},
+		"stores, renamed":                 {update, []step{fill, writeBack(false), rename}, meta.Finished},
+		"write and stores, renamed":       {update, []step{write, writeBack(false), rename}, meta.Update},
+		"recalled stores, closed":         {update, []step{fill, writeBack(false), closeLast, release}, meta.Finished},
+		"recalled stores under a lock":    {update, []step{lock, fill, writeBack(true)}, meta.Update},
+		"recalled stores after an unlock": {update, []step{lock, fill, unlock, writeBack(false)}, meta.Finished},
+		"SIGBUS after stores":             {update, []step{fill, failFill, writeBack(false), closeLast}, meta.Update},
+		"SIGBUS without a store":          {update, []step{fill, failFill, closeLast}, meta.Finished},
+		"SIGBUS in an output":             {truncate, []step{fill, failFill, closeLast}, meta.Output},
+		"inherited with O_CLOEXEC":        {truncate, []step{write, inherit, closeLast, tick, tick}, meta.Output},
+		"inherited and renamed":           {create, []step{write, closeLast, rename, tick, tick}, meta.Finished},
+		"inherited and renamed later":     {create, []step{write, closeLast, tick, tick, rename}, meta.Finished},
+		"renamed, then continued":         {create, []step{write, closeLast, rename, write}, meta.Output},
+		"continued, then renamed":         {create, []step{write, closeLast, write, rename}, meta.Output},
+		"renamed before its close":        {create, []step{write, closeCopy, rename}, meta.Output},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := openFile(testCase.access)
+			for _, runStep := range testCase.steps {
+				runStep(n)
+			}
+			require.Equal(t, testCase.kind, n.crash().LostWrites.Kind)
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package promises
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestSyncOfAHeaderDoesNotFinishAnOutput(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	const (
+		samHeader   = "@HD\tVN:1.6\n"
+		writeSynced = `synced() { perl -MIO::Handle -e 'syswrite(STDOUT, shift); STDOUT->sync or die' "$1"; }; `
+	)
+	runUntilPause(t, writeSynced+`{ synced '`+samHeader+`'; pause; } > "$0"`, cluster.GetMount(0, "header"))
+	runUntilPause(t, writeSynced+`{ synced first; env printf second; pause; } > "$0"`, cluster.GetMount(0, "continued"))
+	runUntilPause(t, writeSynced+`{ synced whole; pause; } > "$0"`, cluster.GetMount(0, "synced"))
+	cluster.GetNode(0).Kill()
+
+	requireIncompleteContent(t, cluster.GetMount(1, "header"), samHeader, samHeader)
+	requireIncompleteContent(t, cluster.GetMount(1, "continued"), "firstsecond", "firstsecond")
+	testfs.RequireContent(t, cluster.GetMount(1, "synced"), "whole")
+	require.Empty(t, listLossCauses(t, cluster))
+}
+
+// Perl, like Python, opens with O_CLOEXEC. The child keeps the descriptor, and has not written.
+func TestDescriptorOfAForkedChildKeepsAnOutputUnfinishedUntilItsRename(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	const forkAndClose = `perl -e 'open(F, shift, shift) or die; syswrite(F, "header"); if (!fork) { <STDIN>; exit } close(F); syswrite(STDERR, "."); wait' `
+	runUntilPause(t, forkAndClose+`'+>' "$0" 2>&4`, cluster.GetMount(0, "readable"))
+	runUntilPause(t, forkAndClose+`'>' "$0" 2>&4`, cluster.GetMount(0, "tmp"))
+	// Another node refuses to execute the file once the entry is back.
+	require.NoError(t, os.Chmod(cluster.GetMount(1, "readable"), 0o755))
+	require.Eventually(t, func() bool {
+		_, err := os.StartProcess(cluster.GetMount(1, "readable"), nil, &os.ProcAttr{})
+		return errors.Is(err, unix.ETXTBSY)
+	}, time.Minute, 100*time.Millisecond)
+	require.NoError(t, os.Rename(cluster.GetMount(0, "tmp"), cluster.GetMount(0, "renamed")))
+	cluster.GetNode(0).Kill()
+
+	requireIncompleteContent(t, cluster.GetMount(1, "readable"), "header", "header")
+	testfs.RequireContent(t, cluster.GetMount(1, "renamed"), "header")
+}
+
+func TestRecallOfPagesDoesNotFinishAMappedUpdate(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	for _, name := range []string{"recalled", "stopped"} {
+		testfs.WriteFile(t, cluster.GetMount(0, name), make([]byte, testfs.MiB))
+		testfs.OpenInProcess(t, cluster.GetMount(0, name), unix.O_RDWR).Require(testfs.Call{Operation: testfs.Store, Data: []byte("half")})
+	}
+	testfs.GetStat(t, cluster.GetMount(1, "recalled"))
+	cluster.GetNode(0).Terminate()
+
+	for _, name := range []string{"recalled", "stopped"} {
+		require.ErrorIs(t, os.Rename(cluster.GetMount(1, name), cluster.GetMount(1, "out")), unix.EIO, name)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -136,5 +137,41 @@ func TestParentOfManyHoldersOfProcessLocksSurvives(t *testing.T) {
 			int(testfs.Timeout.Seconds()))))
 		loseLocks()
 		require.Equal(t, "20", parent.Execute(`$count += $? == 9 while wait > 0; print "$count\n"`))
+	})
+}
+
+// lateReceiverScript gets a locked descriptor from a process that has exited.
+const lateReceiverScript = `
+sender, receiver = socket.socketpair()
+if os.fork() == 0:
+    descriptor = os.open(mount + "/lock", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os._exit(socket.send_fds(sender, [b"x"], [descriptor]))
+os.wait()
+change(lambda: socket.recv_fds(receiver, 1, 1))`
+
+func TestReceiverOfALockAfterAFenceChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	holder := startHiddenHolder(t, cluster, lateReceiverScript)
+	fenceLockHolder(t, cluster, "lock")
+	harness.WaitUntil(t, "a change by another process", func() bool { return unix.Mkdir(cluster.GetMount(0, "beside"), 0o755) == nil })
+	require.Equal(t, "Input/output error", holder.Execute(""))
+}
+
+// A receiver is refused if the watchdog has not finished yet.
+func TestReceiverOfALockAfterACrashChangesNothing(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "python3")
+	knownbug.ExpectViolationInAttempts(t, "W140", "expected EIO", 5, func(t *testing.T) error {
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+		holder := startHiddenHolder(t, cluster, lateReceiverScript)
+		cluster.GetNode(0).Kill()
+		cluster.Up()
+		time.Sleep(time.Second)
+		if output := holder.Execute(""); output != "Input/output error" {
+			return fmt.Errorf("the holder's mkdir has printed %q, expected EIO", output)
+		}
+		return nil
 	})
 }

@@ -88,26 +88,52 @@ func (s *Server) waitForRunningLookups() {
 
 // isLateRevalidation reports whether the LOOKUP of thread can only have found the dentry of r under its old name before the
 // kernel applied r. After another move, or a FORGET and a lookup, a dentry with its node id can have that name again.
-func (o *operations) isLateRevalidation(ctx context.Context, thread uint32, r *localRename) bool {
+// Another node's rename can have given the name to any other dentry, whose move away from it is logged before FindNode shows that.
+func (o *operations) isLateRevalidation(ctx context.Context, thread uint32, dentry nodeid.Entry, r *localRename) bool {
+	if occupant, _ := o.server.directories.FindNode(dentry); occupant != 0 {
+		return false
+	} else if moved, _ := o.moveLog.findOverlap(thread, dentry.Parent); slices.ContainsFunc(moved, func(inode uint64) bool { return inode != r.inode }) {
+		return false
+	}
 	return wait.IsClosed(r.finished) && !r.hasOutlastedBarrier && !r.isSuperseded.Load() &&
 		o.server.directories.GetVersion(r.node) == r.version && o.server.proc.IsRevalidating(ctx, thread)
+}
+
+// logLocalRename adds r, which has finished, to moveLog if it has moved the directory away from dentry.
+func (o *operations) logLocalRename(r *localRename, dentry nodeid.Entry) {
+	if r.hasMovedInode {
+		r.logging.Do(func() { o.moveLog.startMove(dentry.Parent, r.inode)() })
+	}
+}
+
+// mayRevalidateMovedDentry reports whether a LOOKUP of dentry by thread can be for one that the kernel has moved away since it found it.
+func (o *operations) mayRevalidateMovedDentry(thread uint32, dentry nodeid.Entry) bool {
+	if r := o.server.localRenames.Get(dentry); r != nil && !wait.IsClosed(r.finished) {
+		return true
+	} else if r != nil {
+		o.logLocalRename(r, dentry)
+	}
+	_, overlaps := o.moveLog.findOverlap(thread, dentry.Parent)
+	return overlaps
 }
 
 // tryKeepRenamedDentry answers a LOOKUP that began at startTime, if its result could invalidate a renamed dentry.
 // foundInode is 0 after an error.
 func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, dentry nodeid.Entry, startTime time.Duration, foundInode uint64, out *fuse.EntryOut) (isAnswered bool, _ error) {
+	r := o.server.localRenames.Get(dentry)
+	// The walker's own revalidation can be the first late one, and so can one that finds no file after a slow rename.
+	if r != nil && r.inode != foundInode && wait.IsClosed(r.finished) &&
+		(foundInode != 0 || (r.hasOutlastedBarrier && o.server.proc.IsRevalidating(ctx, thread))) &&
+		(int64(startTime) >= r.coveredUntil.Load() || o.server.IsWalker(thread)) {
+		o.logLocalRename(r, dentry)
+	}
 	if o.server.IsWalker(thread) {
 		// The walker passes every barrier, and needs no dentry that has changed. EINTR invalidates nothing.
 		_, inode := o.server.directories.FindNode(dentry)
-		return inode == 0 || inode != foundInode, syscall.EINTR
-	}
-	r := o.server.localRenames.Get(dentry)
-	if r == nil || r.inode == foundInode {
+		return inode == 0 || inode != foundInode || (r != nil && !wait.IsClosed(r.finished)), syscall.EINTR
+	} else if r == nil || r.inode == foundInode {
 		return false, nil
-	} else if int64(startTime) >= r.coveredUntil.Load() && (foundInode != 0 || !o.isLateRevalidation(ctx, thread, r)) {
-		if foundInode != 0 && wait.IsClosed(r.finished) && r.hasMovedInode {
-			r.logging.Do(func() { o.moveLog.startMove(dentry.Parent, r.inode)() })
-		}
+	} else if int64(startTime) >= r.coveredUntil.Load() && (foundInode != 0 || !o.isLateRevalidation(ctx, thread, dentry, r)) {
 		return false, nil
 	} else if err := waitForChannel(ctx, r.finished); err != nil || !r.hasMovedInode {
 		return err != nil, err

@@ -271,6 +271,8 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 		return false
 	} else if occupant, _ := o.findStaleOccupant(ctx, entry, move.inode); occupant != 0 && !hook.IsSet(hook.SkipRenameBroadcast) {
 		return false
+	} else if move.finishLogged.Load() == nil && o.mayRevalidateMovedDentry(header.Pid, entry) && !hook.IsSet(hook.SkipRenameBroadcast) {
+		return false // The offer would invalidate that dentry under its new name.
 	} else if !o.server.directories.TryAddLookup(move.node, entry) {
 		return false
 	} else if move.finishLogged.Load() == nil {

@@ -20,6 +20,11 @@ import (
 // errCyclicMove means that a name can only be vacated after the move that needs it.
 var errCyclicMove = errors.New("the moves of the dentries depend on each other")
 
+// isCyclicMove includes the kernel's errors for a move (ELOOP) or an exchange (EINVAL) that would put a dentry below itself.
+func isCyclicMove(err error) bool {
+	return errors.Is(err, errCyclicMove) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EINVAL)
+}
+
 // renameFollower is one attempt to move a dentry, and those on which that depends. It requires followingRename.
 type renameFollower struct {
 	*operations
@@ -57,6 +62,7 @@ func (f *renameFollower) followDirectory(ctx context.Context, ancestors []vfs.At
 
 // followPath gives each of ancestors its name, from the root down, and returns a path of the last one. One whose name a waiting
 // occupant has was renamed after that, as in "mv a b/x; mv b a". It keeps its old name for now, and the path starts at its dentry.
+// So does one that the kernel still has above its new parent.
 func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attributes) (mountPath, error) {
 	path, isReachable := mountPath{root: f.root}, true
 	for index := range ancestors {
@@ -66,7 +72,7 @@ func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attribu
 		}
 		if err == nil {
 			path.names = append(path.names, ancestor.Name)
-		} else if !errors.Is(err, errCyclicMove) {
+		} else if !isCyclicMove(err) {
 			return mountPath{}, err
 		} else if path.root, err = f.openKnownDirectory(ctx, ancestor.Inode); err != nil {
 			return mountPath{}, err
@@ -157,7 +163,7 @@ func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPa
 		switch {
 		case err == nil:
 			continue
-		case errors.Is(err, errCyclicMove) && len(f.movingNodes) > 0:
+		case isCyclicMove(err) && len(f.movingNodes) > 0:
 			return err // The move of an outer occupant may not need this name.
 		case errors.Is(err, errCyclicMove) && f.hasMetLocalRename:
 			return unix.ESTALE

@@ -110,8 +110,7 @@ Logging every local rename was not built: it would restart a lookup of each thre
 The code shows three remaining cases, none of them tested: a caller that cannot be restarted, a handler that starts over 5 s after the rename, and one that finds no file after a rename that took over 200 ms or whose name was renamed again.
 
 When the test's delay grew from 2 to 8 s, both its cases failed on 6.1, because the node forgot the rename after 5 s. The rename is now also kept until the handlers that are running at that time have ended.
-**After that change one of four cases still failed on 6.1, for an unknown reason, so W12 stays open for a slow handler.** The test is unchanged, and runs on the host's kernel.
-It was taken out of `test/guest/smoke-test`, which has no expected failures. Put it back with the fix; until then, run it through `test/guest/go-test --kernel linux-image-amd64`.
+After that change one of four cases still failed on 6.1. The cause was [the node's own walker](../bugs/0.7-late-lookup-of-the-walker.md).
 
 ## Guides
 

@@ -22,6 +22,16 @@ import (
 func TestLateRevalidationOfAReusedNameKeepsMounts(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
+	// The longer delay exceeds the time for which the node keeps a rename without running lookups.
+	for _, lookupDelay := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		t.Run(lookupDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			runLateRevalidations(t, lookupDelay)
+		})
+	}
+}
+
+func runLateRevalidations(t *testing.T, lookupDelay time.Duration) {
 	for name, reuseName := range map[string]func(first, second string) error{
 		"exchange": exchangePaths,
 		"rename and mkdir": func(first, second string) error {
@@ -43,7 +53,6 @@ func TestLateRevalidationOfAReusedNameKeepsMounts(t *testing.T) {
 			testfs.MakeDirectory(t, second)
 			readPath := openDentry(t, first)
 
-			const lookupDelay = 8 * time.Second
 			setLookupDelay(lookupDelay)
 			var callStart atomic.Pointer[time.Time]
 			callStart.Store(new(time.Now()))

@@ -286,7 +286,7 @@ The seven fault matrices and the check of duplicate descriptors passed, with 180
 
 | Store or disk | Violations |
 |---|---|
-| Bundled | [A rename that hung](bugs/open-rename-follower-loops.md), so there was no final audit. Two renames gave `EIO` for a file whose creator was killed about 60 ms after its `open`, which is probably its mark |
+| Bundled | [A rename that hung](bugs/0.7-rename-follower-loops.md), so there was no final audit. Two renames gave `EIO` for a file whose creator was killed about 60 ms after its `open`, which is probably its mark |
 | NBD | A synced write gave `EIO` for a file that a killed node had marked |
 | etcd | Four renames took 42 to 50 s |
 

@@ -12,7 +12,12 @@ import (
 
 func (o *operations) runChange(cancel <-chan struct{}, c retry.Change, apply func(context.Context, *retry.Pending) error) error {
 	defer o.runningChanges.remove(o.runningChanges.add())
-	return o.retries.RunChange(interruption(cancel), c, apply)
+	if c.Scope.Target.Name == "" {
+		return o.retries.RunChange(interruption(cancel), c, apply)
+	}
+	return o.retries.RunChange(interruption(cancel), c, func(ctx context.Context, pending *retry.Pending) error {
+		return o.restartIfStalled(ctx, c.Header, pending != nil, func(ctx context.Context) error { return apply(ctx, pending) })
+	})
 }
 
 // changeInode is runChange for the attributes of the request's inode.

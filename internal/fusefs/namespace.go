@@ -32,6 +32,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
+	o.retries.NoteLookup(header.Pid, vfs.Name(entry), err == nil)
 	// The kernel completes a rename without a request if both names lead to one file. The refusal of a directory would detach the mounts below it.
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		if err := o.server.callers.checkThread(interruption(cancel), header.Pid); err != nil {
@@ -179,14 +180,20 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 				sourceInode, targetInode, movedDirectories = source, target, directories
 			}
 			options.IsBroadcastExclusive, options.CheckMoves = order.checkExclusion, order.checkMoves
-			return order.commit(ctx, func() error {
+			err := order.commit(ctx, func() error {
 				return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 			})
+			if errors.Is(err, syscall.ENOENT) && !order.mayBeRetry && !options.IsDryRun && len(o.listDirectoriesAt(from, to)) > 0 {
+				return syscall.ESTALE // See protectRenamedDentries.
+			}
+			return err
 		},
 	})
 	isCommitted := err == nil
 	if isCommitted {
 		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories, hasRenameLock)
+	} else {
+		err = o.protectRenamedDentries(interruption(cancel), in, err, from, to)
 	}
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.

@@ -52,13 +52,7 @@ func (r *orderedRename) checkExclusion(ctx context.Context) bool {
 // checkMoves is vfs.RemovalOptions.CheckMoves.
 func (r *orderedRename) checkMoves(ctx context.Context, directories []uint64) error {
 	// The kernel moves its own dentries, also if another node has renamed their directories since its lookups.
-	r.directories = slices.Clone(directories)
-	for _, dentry := range r.dentries {
-		if _, inode := r.server.directories.FindNode(dentry); inode != 0 {
-			r.directories = append(r.directories, inode)
-		}
-	}
-	if len(r.directories) == 0 {
+	if r.directories = append(r.listDirectoriesAt(r.dentries...), directories...); len(r.directories) == 0 {
 		return nil
 	}
 	isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories, r.isExclusive)

@@ -3,11 +3,13 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -24,7 +26,7 @@ import (
 // Another node can need the same locks in its own kernel to acknowledge a change: it moves a dentry under the parents' locks, and probes
 // an inode's lock before a refresh. A rename there can hold one of them while it waits for a second one, and sends no request
 // meanwhile. So a change waits for other nodes under these locks for only retry.StallTimeout. Before its commit, package retry
-// continues the wait. After its commit, waitAfterCommit does.
+// continues the wait, and restartIfStalled limits that of the retry. After its commit, waitAfterCommit does.
 
 var errUnacknowledgedChange = errors.New("a change has taken effect, but another node has not yet updated its kernel")
 
@@ -51,4 +53,55 @@ func (o *operations) waitAfterCommit(ctx context.Context, cancel <-chan struct{}
 			return false, errUnacknowledgedChange // Only this ends a deadlock of traced or io_uring callers.
 		}
 	}
+}
+
+const (
+	// firstRetryTimeout exceeds retry.StallTimeout, so that a retry keeps its position in the queue of a contended lock.
+	firstRetryTimeout = time.Second
+	// retryTimeoutLifetime removes the entry of a thread that has not repeated its request.
+	retryTimeoutLifetime = 10 * retry.MaxDelay
+)
+
+// retryTimeouts has the timeout for the next retry of each restarted thread. It doubles, so that a call ends however slow the store is.
+var retryTimeouts sparse.Map[uint32, *time.Duration]
+
+// restartIfStalled runs a change of names. The kernel repeats a call only once, so a retry that stalls again is restarted through its
+// caller. It gets EBUSY for that, which invalidates no dentry. A caller that cannot be stopped keeps waiting.
+func (o *operations) restartIfStalled(ctx context.Context, header *fuse.InHeader, isRetry bool, apply func(context.Context) error) (err error) {
+	thread, timeout := header.Pid, firstRetryTimeout
+	if previous := retryTimeouts.Get(thread); previous != nil {
+		timeout = *previous
+		defer func() {
+			if isRetry || err == nil {
+				retryTimeouts.Remove(thread, previous)
+			}
+		}()
+	}
+	if !isRetry {
+		return apply(ctx)
+	}
+	attempt, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(timeout, func() {
+		if _, isKnown := o.server.proc.ReadCall(attempt, thread); isKnown && o.server.proc.ReadTracerProcess(thread) == 0 {
+			cancel()
+		}
+	}).Stop()
+	if err = apply(attempt); !errors.Is(err, context.Canceled) || attempt.Err() == nil || ctx.Err() != nil {
+		return err
+	} else if !o.newCallControl(ctx, header).tryRestart() {
+		return apply(ctx)
+	}
+	next := new(2 * timeout)
+	retryTimeouts.Set(thread, next)
+	time.AfterFunc(retryTimeoutLifetime, func() { retryTimeouts.Remove(thread, next) })
+	return syscall.EBUSY
+}
+
+// tryRestart is TryRestartAfter without a wait.
+func (c *callControl) tryRestart() bool {
+	outcome := make(chan error, 1)
+	outcome <- nil
+	c.inode = 0 // No later request may take this restart for its own.
+	return c.TryRestartAfter(outcome)
 }

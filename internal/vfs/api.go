@@ -26,6 +26,7 @@ type (
 	AllocateOptions = filedata.AllocateOptions
 	LockObserver    = lockrange.Observer
 	StallPolicy     = txn.StallPolicy
+	CheckedTrees    = namespace.CheckedTrees
 	Caller          = namespace.Caller
 	NewInode        = namespace.NewInode
 	RemovalOptions  = namespace.RemovalOptions
@@ -56,4 +57,9 @@ var (
 // WithStallPolicy is txn.WithStallPolicy.
 func WithStallPolicy(ctx context.Context, policy *StallPolicy) context.Context {
 	return txn.WithStallPolicy(ctx, policy)
+}
+
+// WithCheckedTrees is namespace.WithCheckedTrees.
+func WithCheckedTrees(ctx context.Context, trees *CheckedTrees) context.Context {
+	return namespace.WithCheckedTrees(ctx, trees)
 }

@@ -24,13 +24,15 @@ func (fs *FileSystem) WaitForRenameBroadcast(directory uint64) error {
 // HasPendingRenameBroadcast reports whether the kernel of some member may lack a committed rename of one of directories, or with
 // includesExclusive, one with the value meta.ExclusiveBroadcast.
 func (fs *FileSystem) HasPendingRenameBroadcast(ctx context.Context, directories []uint64, includesExclusive bool) (bool, error) {
-	for pair, err := range fs.session.Load().Client.Scan(ctx, meta.ClassRecall.GetSpan()) {
+	s := fs.session.Load()
+	for pair, err := range s.Client.Scan(ctx, meta.ClassRecall.GetSpan()) {
 		if err != nil {
 			return false, err
 		} else if broadcast, isBroadcast := meta.ParseBroadcast(pair.Key); isBroadcast && broadcast.Kind == meta.RenameBroadcast &&
 			broadcast.Recipient == broadcast.Sender &&
 			(slices.Contains(directories, broadcast.Inode) || (includesExclusive && string(pair.Value) == meta.ExclusiveBroadcast)) {
-			return true, nil
+			_, err := s.CheckBlockers(ctx, broadcast.Sender) // The key of a silent sender is adopted only after its fence.
+			return err == nil, err
 		}
 	}
 	return false, nil

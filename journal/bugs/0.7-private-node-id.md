@@ -3,7 +3,7 @@ Status: fixed.
 # `mv tmp sample/sample` detached the parent
 
 Model testers found it with a history checker and with random renames. After a rename that waited 50 ms for another node, `getcwd` failed in `sample`, its mounts were detached,
-`../../id` read another directory's file, and later renames [hung](open-rename-follower-loops.md).
+`../../id` read another directory's file, and later renames [hung](0.7-rename-follower-loops.md).
 
 The kernel repeats a stalled rename, and the node gives the victim of that retry a private node id. It recognized the victim by its name alone. So it also took these for it:
 

@@ -17,7 +17,6 @@ import (
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/faults/proxy"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // A slow rename holds the mount's rename mutex, and so delays the kernel's only retry of a stalled one until the other
@@ -29,7 +28,7 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	// The slow rename occupies one commit lane. A client of etcd has the fewest, two.
 	for _, store := range []string{localcluster.DefaultStore, "etcd"} {
 		t.Run(store, func(t *testing.T) {
-			knownbug.ExpectViolation(t, "E33", "a create waits", createBesideLateRetry(t, startCluster(t, clusterOptions{nodeCount: 2, store: store})))
+			require.NoError(t, createBesideLateRetry(t, startCluster(t, clusterOptions{nodeCount: 2, store: store})))
 		})
 	}
 }

@@ -56,7 +56,7 @@ type Pending struct {
 	// PrivateNode is the last node id that the thread's lookups have given to a directory for which IsVictim was true.
 	PrivateNode atomic.Uint64
 
-	// identity is unknown unless remove is set.
+	// identity is unknown unless the change is a removal or a rename.
 	identity callIdentity
 
 	opcode uint32
@@ -70,6 +70,9 @@ type Pending struct {
 	expiry *time.Timer
 	// lastDryRun is from the thread's last lookup of the removed name, if that found a directory.
 	lastDryRun atomic.Pointer[dryRun]
+	// checkedTrees is from WaitForLocks, or nil. hasFoundSource means that the thread has looked scope.Source up since.
+	checkedTrees   atomic.Pointer[vfs.CheckedTrees]
+	hasFoundSource atomic.Bool
 }
 
 // Table has the pending retry of each thread.
@@ -93,7 +96,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 	if p := t.byThread.Get(thread); p != nil {
 		p.expiry.Stop()
 		if p.finish(); p.opcode == c.Header.Opcode && p.scope.Target.Name == c.Scope.Target.Name {
-			err := apply(ctx, p)
+			err := apply(t.addCheckedTrees(ctx, thread, p), p)
 			if errors.Is(err, syscall.ESTALE) && isRetriable() {
 				return syscall.ENOENT // As on a local file system, if the inode is removed after the lookup.
 			}
@@ -115,7 +118,14 @@ func (t *Table) expectRetry(ctx context.Context, c Change, isStalled bool) {
 	thread, allowVictim := c.Header.Pid, func() {}
 	p := &Pending{opcode: c.Header.Opcode, scope: c.Scope, remove: c.Remove, allowCaching: func() {}}
 	if c.Remove != nil {
-		p.identity, allowVictim = t.readCallIdentity(ctx, thread), t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Target))
+		allowVictim = t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Target))
+	}
+	if c.Scope.Source.Name != "" && c.Directory != 0 { // Import sets no Directory.
+		p.identity = t.readCallIdentity(ctx, thread)
+	}
+	allowSource := func() {}
+	if c.Scope.Source.Name != "" && isStalled { // NoteLookup must see the source of a later call.
+		allowSource = t.Cache.SuspendCaching(nodeid.Entry(c.Scope.Source))
 	}
 	if p.state.Store(mayRepeat); isStalled {
 		p.state.Store(needsWait)
@@ -125,6 +135,7 @@ func (t *Table) expectRetry(ctx context.Context, c Change, isStalled bool) {
 		t.byThread.Remove(thread, p)
 		p.allowCaching()
 		allowVictim()
+		allowSource()
 	}
 	p.expiry = time.AfterFunc(MaxDelay, func() { t.expireRetry(thread, p) })
 	t.byThread.Set(thread, p)
@@ -149,10 +160,12 @@ func (t *Table) WaitForLocks(ctx context.Context, thread uint32) error {
 	}
 	p.allowCaching()
 	p.expiry.Stop()
-	if t.FileSystem.Reserve(ctx, p.scope) != nil && ctx.Err() != nil {
+	trees := new(vfs.CheckedTrees)
+	if t.FileSystem.Reserve(vfs.WithCheckedTrees(ctx, trees), p.scope) != nil && ctx.Err() != nil {
 		p.finish()
 		return ctx.Err()
 	}
+	t.keepCheckedTrees(ctx, thread, p, trees)
 	p.expiry.Reset(MaxDelay)
 	return nil
 }

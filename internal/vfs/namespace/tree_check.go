@@ -26,11 +26,41 @@ const (
 	treeCheckConcurrency               = 64
 )
 
+// CheckedTrees has the results of CheckTree for one system call, which can span a Reserve and a Rename. The zero value is empty.
+type CheckedTrees struct {
+	// namespace has made results, which a later incarnation does not use.
+	namespace *Namespace
+	results   map[uint64]error
+}
+
+// IsEmpty reports whether no tree has been checked.
+func (c *CheckedTrees) IsEmpty() bool { return len(c.results) == 0 }
+
+type checkedTreesKey struct{}
+
+// WithCheckedTrees returns a context whose calls use and extend trees. They must not run concurrently.
+func WithCheckedTrees(ctx context.Context, trees *CheckedTrees) context.Context {
+	return context.WithValue(ctx, checkedTreesKey{}, trees)
+}
+
+func (t *call) getCheckedTrees() map[uint64]error {
+	if t.checkedTrees != nil {
+		return t.checkedTrees
+	}
+	t.checkedTrees = map[uint64]error{}
+	if shared, isShared := t.Context().Value(checkedTreesKey{}).(*CheckedTrees); isShared && shared.namespace == t.namespace {
+		t.checkedTrees = shared.results
+	} else if isShared {
+		*shared = CheckedTrees{t.namespace, t.checkedTrees}
+	}
+	return t.checkedTrees
+}
+
 // requireCompleteTree precedes the edit of a directory that gets a new name. It reads each tree once in a call, and
 // leaves a long check to Reserve if the stall policy allows that.
 func (t *call) requireCompleteTree(directory uint64) error {
 	for !hook.IsSet(hook.SkipLostWritesCheck) {
-		if result, isChecked := t.checkedTrees[directory]; isChecked && (result == nil || t.IsFresh()) {
+		if result, isChecked := t.getCheckedTrees()[directory]; isChecked && (result == nil || t.IsFresh()) {
 			return result
 		} else if isChecked {
 			return kv.ErrConflict
@@ -47,9 +77,6 @@ func (t *call) requireCompleteTree(directory uint64) error {
 		err = t.namespace.CheckTree(ctx, directory, timeout > 0 || t.isReservation) // See WaitUntilStall.
 		isStalled := ctx.Err() != nil && t.Context().Err() == nil
 		if cancel(); err == nil || errors.Is(err, completeness.ErrIncompleteFile) {
-			if t.checkedTrees == nil {
-				t.checkedTrees = map[uint64]error{}
-			}
 			t.checkedTrees[directory] = err
 		} else if !isStalled {
 			return err

@@ -1,0 +1,99 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/faults/proxy"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// interceptScans calls beforeScan before each read by n of the entries of the directory path.
+func interceptScans(t *testing.T, n *node, path string, beforeScan func()) (remove func()) {
+	prefix := meta.ClassEntry.Key(testfs.GetStat(t, path).Ino)
+	return n.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if !proxy.HasWrite(request) && mentionsName(request, prefix) {
+			beforeScan()
+		}
+		return send(ctx)
+	})
+}
+
+// Each scan of the tree lasts until a call has had the kernel's lock of its parent, so only one without that lock can complete.
+func TestRenameScansItsTreeWithoutTheKernelsLocks(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 1})
+	a := c.nodes[0]
+	defer interceptScans(t, a, testfs.MakeDirectory(t, a.getPath("tree/child")), func() {
+		assert.True(t, startCall(func() error { return unix.Mkdir(a.getPath(newFileName()), 0o755) }).hasReturned(waitTimeout))
+	})()
+	rename := startCall(func() error { return unix.Rename(a.getPath("tree"), a.getPath("renamed")) })
+	require.True(t, rename.hasReturned(waitTimeout/2), "the retry of the rename scans the tree again")
+	require.NoError(t, rename.wait())
+}
+
+// The kernel refuses the retry of the first call without a request. The second call has the same registers and paths.
+func TestRepeatedRenameScansItsTreeAgain(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 1})
+	a := c.nodes[0]
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	source, target := []byte(a.getPath("tree")+"\x00"), []byte(a.getPath("renamed")+"\x00")
+	rename := func() unix.Errno {
+		_, _, errno := unix.Syscall6(unix.SYS_RENAMEAT2, 0, uintptr(unsafe.Pointer(&source[0])), 0, uintptr(unsafe.Pointer(&target[0])), unix.RENAME_NOREPLACE, 0)
+		return errno
+	}
+	var scanCount atomic.Int32
+	createTarget := sync.OnceFunc(func() { assert.NoError(t, unix.Mkdir(a.getPath("renamed"), 0o755)) })
+	defer interceptScans(t, a, testfs.MakeDirectory(t, a.getPath("tree/child")), func() {
+		scanCount.Add(1)
+		createTarget()
+	})()
+	require.Equal(t, unix.EEXIST, rename())
+	scanCount.Store(0)
+	require.NoError(t, startCall(func() error { return unix.Rmdir(a.getPath("renamed")) }).wait())
+	require.Zero(t, rename())
+	require.NotZero(t, scanCount.Load())
+}
+
+// The sender of the previous rename's broadcast is paused before it has deleted its key.
+func TestRenameEndsTheLeaseOfASilentSender(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2, grace: 10 * time.Minute})
+	sender, other := c.nodes[0], c.nodes[1]
+	require.NoError(t, os.Mkdir(other.getPath("first"), 0o755))
+	resumeBroadcasts, err := c.setHook(other, hook.BeforeBroadcastUpdate, blockCaller)
+	require.NoError(t, err)
+	time.Sleep(5 * time.Second) // The lock of the mkdir ends, so that the sender has no cause to take one.
+	first := startCall(func() error { return unix.Rename(sender.getPath("first"), sender.getPath("second")) })
+	require.NotNil(t, c.waitForPause(hook.BeforeBroadcastUpdate, time.Minute, other))
+	time.Sleep(time.Second)
+	require.NoError(t, sender.pause())
+	resumeBroadcasts()
+	second := startCall(func() error { return unix.Rename(other.getPath("second"), other.getPath("third")) })
+	hasReturned := second.hasReturned(40 * time.Second)
+	require.NoError(t, errors.Join(sender.resume(), c.recoverAll(), second.wait()))
+	require.True(t, hasReturned, "the rename waits for the grace period of the sender")
+	_ = first.wait() // The fence can fail it.
+}

@@ -102,6 +102,11 @@ func (f fileHooks) LockExclusive(ctx context.Context, n *metacache.Inode, maySha
 	return f.session.inodeLocks.LockExclusive(ctx, &getInode(n).lock, mayShare)
 }
 
+func (f fileHooks) LockAfterEarlierAppends(ctx context.Context, cached *metacache.Inode, end uint64) error {
+	n := getInode(cached)
+	return f.session.inodeLocks.LockAfterEarlierAppends(ctx, &n.lock, end, func() uint64 { return n.data.GetWorkingRecord().Size })
+}
+
 func (f fileHooks) LockForPageFill(ctx context.Context, n *metacache.Inode) error {
 	if f.session.fs.refusesPageFills.Load() {
 		return ErrSuspended

@@ -23,7 +23,7 @@ func TestLookupIncludesRetainedAppends(t *testing.T) {
 		require.NoError(t, creator.Write(ctx, 0, []byte("saved"), synchronousWrite))
 		require.NoError(t, openFile(t, o.local, inode, writable).Write(ctx, 0, []byte("buffered"), vfs.WriteOptions{IsAppend: true}))
 		require.Equal(t, 1, o.volume.CountKeys(meta.ClassAppendGate))
-		_, err := o.remote.SetAttributes(ctx, inode, vfs.AttributeChange{ModifyTime: new(int64(1))})
+		_, err := o.remote.SetAttributes(ctx, inode, vfs.AttributeChange{ModifyTime: new(int64(vfs.TimeNow))})
 		require.NoError(t, err)
 		scanFiles(t, o.local, 40)
 		require.Equal(t, 1, countLocksWithoutTimeLeases(o.volume))
@@ -49,7 +49,7 @@ func (o *outage) retainSharedAppend(t *testing.T) (inode uint64) {
 	_, err := o.local.GetAttributes(ctx, inode)
 	require.NoError(t, err)
 	o.setActive(false)
-	_, err = o.remote.SetAttributes(ctx, inode, vfs.AttributeChange{ModifyTime: new(int64(1))})
+	_, err = o.remote.SetAttributes(ctx, inode, vfs.AttributeChange{ModifyTime: new(int64(vfs.TimeNow))})
 	require.NoError(t, err)
 	require.Zero(t, o.volume.CountKeys(meta.ClassAppendGate))
 	return inode

@@ -80,7 +80,7 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
 		err = bufferErr
 	} else {
-		err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return planAttributeChange(t, n, change) })
+		err = s.runAfterEarlierAppends(ctx, n, change.isUndoneByAppend(), func(t *txn.Transaction) error { return planAttributeChange(t, n, change) })
 		n.ResetReuseCount() // The lookups of a series of changes are no sign of reuse.
 	}
 	if err != nil {
@@ -159,6 +159,8 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	}
 	defer n.Mutex.Unlock()
 	if n.GetMode() != metacache.Exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.data.GetWorkingRecord()) {
+		return false, nil
+	} else if change.isUndoneByAppend() && s.mayOvertakeAppends(ctx, n) {
 		return false, nil
 	}
 	current := n.data.GetWorkingRecord()

@@ -52,7 +52,7 @@ func closeGateDuringAppend(t *testing.T, runWriter func(*vfs.FileSystem)) error 
 	result := make(chan error, 1)
 	go func() { result <- handle.Flush(ctx, 0) }()
 	synctest.Wait()
-	_, err = creator.SetAttributes(ctx, number, vfs.AttributeChange{ModifyTime: new(int64(1))})
+	_, err = creator.SetAttributes(ctx, number, vfs.AttributeChange{ModifyTime: new(int64(vfs.TimeNow))})
 	require.NoError(t, err)
 	runWriter(creator)
 	if err = <-result; err != nil {

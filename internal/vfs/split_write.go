@@ -39,7 +39,7 @@ func (s *session) writePiece(ctx context.Context, h *Handle, previous *splitwrit
 	}
 	err := s.appender.WaitForPublication(ctx, &n.appends)
 	if err == nil {
-		err = s.kernel.LockForChange(ctx, &n.kernel, false, kernelcopy.DescribeWrite(offset, data, options.IsAppend))
+		err = s.kernel.LockForChange(ctx, &n.kernel, false, kernelcopy.DescribeWrite(offset, data, options.IsAppend).AsPiece(previous != nil, options.Call.Length))
 	}
 	if previous != nil {
 		options.callReservation.Merge(previous.GetReservation())

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -118,26 +120,36 @@ func TestStopPublishesWritesWhileSharedAppendsWaitForAPausedNode(t *testing.T) {
 		var isPaused atomic.Bool
 		stoppingNode := startNode(t, v, nil)
 		pausedNode := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPaused.Load()} })
-		appenders, privateFiles := map[uint64]*vfs.Handle{}, map[uint64]*vfs.Handle{}
+		appenders, holders, privateFiles := map[uint64]*vfs.Handle{}, map[uint64]*vfs.Handle{}, map[uint64]*vfs.Handle{}
 		for i := range sharedLogCount {
 			appender, inode := createFile(t, stoppingNode, fmt.Sprint("log", i))
 			holder, options := openFile(t, pausedNode, inode, writable), vfs.WriteOptions{IsAppend: true, IsSynchronous: true}
 			require.NoError(t, appender.Write(ctx, 0, []byte("0"), options))
 			require.NoError(t, holder.Write(ctx, 0, []byte("1"), options))
-			require.NoError(t, appender.Write(ctx, 0, []byte("2"), options))
-			appenders[inode] = appender
-			require.Equal(t, 1, v.CountKeys(meta.ClassAppendGate))
-			writeByte(t, holder, false) // It closes the gate, and keeps the exclusive lock.
+			appenders[inode], holders[inode] = appender, holder
 		}
+		require.Equal(t, sharedLogCount, v.CountKeys(meta.ClassAppendGate))
 		for i := range privateFileCount {
 			handle, inode := createFile(t, stoppingNode, fmt.Sprint("private", i))
 			privateFiles[inode] = handle
 		}
+		var logs errgroup.Group
+		for inode, appender := range appenders {
+			logs.Go(func() error {
+				// After an append that is not synchronous, its node buffers further ones for at least 0.5 s. The stat publishes it.
+				appendErr := appender.Write(ctx, 0, []byte("2"), vfs.WriteOptions{IsAppend: true})
+				_, statErr := stoppingNode.GetAttributes(ctx, inode)
+				return errors.Join(appendErr, statErr, holders[inode].Write(ctx, 0, []byte("x"), vfs.WriteOptions{})) // It closes the gate, and keeps the exclusive lock.
+			})
+		}
+		require.NoError(t, logs.Wait())
+		require.Zero(t, v.CountKeys(meta.ClassAppendGate))
 
 		isPaused.Store(true)
 		for _, handle := range appenders {
-			require.NoError(t, handle.Write(ctx, 0, []byte("3"), vfs.WriteOptions{IsAppend: true}))
+			logs.Go(func() error { return handle.Write(ctx, 0, []byte("3"), vfs.WriteOptions{IsAppend: true}) })
 		}
+		require.NoError(t, logs.Wait())
 		for _, handle := range privateFiles {
 			writeByte(t, handle, false)
 		}

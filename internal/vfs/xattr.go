@@ -64,7 +64,7 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 	if s.tryPublishWithXattr(ctx, n, name, ownerCheck, change) {
 		return s.notifyAfterChange(ctx, n)
 	}
-	err = s.transactions.Run(ctx, func(t *txn.Transaction) error {
+	err = s.runAfterEarlierAppends(ctx, n, name == acl.CapabilityXattr, func(t *txn.Transaction) error {
 		records, err := t.Edit(&n.Inode)
 		if err != nil {
 			return err
@@ -90,7 +90,7 @@ func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string
 		return false
 	}
 	defer n.Mutex.Unlock()
-	if n.data.GetBuffer() == nil || !ownerCheck.allowsChange(n.data.GetBuffer().Record) {
+	if n.data.GetBuffer() == nil || !ownerCheck.allowsChange(n.data.GetBuffer().Record) || (name == acl.CapabilityXattr && s.mayOvertakeAppends(ctx, n)) {
 		return false
 	}
 	current := n.data.GetBuffer().Record

@@ -6,11 +6,12 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-const capabilityXattr = "security.capability"
+// CapabilityXattr has the file capabilities.
+const CapabilityXattr = "security.capability"
 
 // HasPrivileges reports whether a write may have to clear a setuid or setgid bit, or file capabilities.
 func HasPrivileges(record *meta.Inode) bool {
-	_, hasCapabilities := record.GetXattr(capabilityXattr)
+	_, hasCapabilities := record.GetXattr(CapabilityXattr)
 	return hasCapabilities || record.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 }
 
@@ -26,6 +27,6 @@ func ClearPrivileges(record *meta.Inode) {
 // ClearCapabilities applies any write.
 func ClearCapabilities(record *meta.Inode) {
 	if len(record.Xattrs) > 0 {
-		record.RemoveXattr(capabilityXattr)
+		record.RemoveXattr(CapabilityXattr)
 	}
 }

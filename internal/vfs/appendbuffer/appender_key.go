@@ -12,45 +12,74 @@ import (
 // Shared appends hold no lock, so a node buffers them only under a meta.ClassAppender key. Each maintenance pass
 // publishes the appends or stores their loss, and then renews the key, or deletes it if there were none.
 // The key of a revoked node marks the file, so it also stands for the entry of an unfinished handle, and the sync that finishes that deletes it.
+//
+// An append returns before its publication only under an active key. A key becomes active only in shared append mode, and
+// meta.PassiveAppender after a pass without appends. Changes that must not overtake an append wait for the active keys.
 
 // lockRegisteredAppends returns with mutex held, once the incarnation's appender key exists. With announces, it first writes the
-// meta.ClassUnsavedAppend key, which the next publication deletes.
-func (a *Appender) lockRegisteredAppends(ctx context.Context, b *Buffer, announces bool) error {
-	for b.mutex.Lock(); b.registeredAppender.Load() != a || (announces && !b.isAnnounced.Load()); b.mutex.Lock() {
+// meta.ClassUnsavedAppend key, which the next publication deletes. With activates, it makes one attempt to set mayDelayAppends.
+func (a *Appender) lockRegisteredAppends(ctx context.Context, b *Buffer, announces, activates bool) error {
+	for b.mutex.Lock(); b.registeredAppender.Load() != a || (announces && !b.isAnnounced.Load()) || (activates && !b.mayDelayAppends.Load()); b.mutex.Lock() {
 		b.mutex.Unlock()
-		if err := a.registerAppender(ctx, b, announces); err != nil {
+		if err := a.registerAppender(ctx, b, announces, activates); err != nil && (!activates || !errors.Is(err, kv.ErrConflict)) {
 			return err
 		}
-		announces = false
+		announces, activates = false, false
 	}
 	b.isActive.Store(true)
 	b.isIdle.Store(false)
 	return nil
 }
 
-func (a *Appender) registerAppender(ctx context.Context, b *Buffer, announces bool) error {
+// registerAppender returns kv.ErrConflict if activates and the file has left shared append mode.
+func (a *Appender) registerAppender(ctx context.Context, b *Buffer, announces, activates bool) error {
 	if err := b.publishing.Lock(ctx); err != nil {
 		return err
 	}
 	defer b.publishing.Unlock()
 	b.isActive.Store(true)
 	registers := b.registeredAppender.Load() != a
-	if announces = announces && !b.isAnnounced.Load(); !registers && !announces {
+	announces, activates = announces && !b.isAnnounced.Load(), activates && (registers || !b.mayDelayAppends.Load())
+	if !registers && !announces && !activates {
 		return nil
 	}
 	var operation kv.Operation
-	if registers { // Any other write would count as a renewal.
-		operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	if activates {
+		operation.RequirePresent(meta.ClassCompactionOwner.Key(b.inode.GetNumber()))
+	}
+	if registers || activates { // Any other write would count as a renewal. An activation does, but no append is buffered before it.
+		a.planAppenderKey(b, &operation, activates)
 	}
 	if announces {
 		operation.Put(meta.ClassUnsavedAppend.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
 	}
 	_, err := a.config.Transactions.Commit(&operation)
 	if err == nil {
+		if registers || activates {
+			b.mayDelayAppends.Store(activates)
+		}
 		b.registeredAppender.Store(a)
 		b.isAnnounced.CompareAndSwap(false, announces)
 	}
 	return err
+}
+
+func (a *Appender) planAppenderKey(b *Buffer, operation *kv.Operation, isActiveKey bool) {
+	var value []byte
+	if !isActiveKey {
+		value = []byte(meta.PassiveAppender)
+	}
+	operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), value)
+}
+
+// deactivateIfIdle requires publishing. It reports whether the key must stay active.
+func (b *Buffer) deactivateIfIdle() (isActiveKey bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isIdle.Load() && len(b.data) == 0 {
+		b.mayDelayAppends.Store(false)
+	}
+	return b.mayDelayAppends.Load()
 }
 
 // planWithdrawal requires publishing. It deletes any meta.ClassUnsavedAppend key, and the caller clears isAnnounced after the commit.
@@ -74,7 +103,7 @@ func (a *Appender) maintain(ctx context.Context, b *Buffer) {
 	}
 	var operation kv.Operation
 	if b.isIdle.Store(!b.isActive.Swap(false)); !b.isIdle.Load() || !a.planUnregistration(b, &operation) {
-		operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+		a.planAppenderKey(b, &operation, b.deactivateIfIdle())
 	}
 	a.commitAppenderKey(b, &operation)
 }
@@ -121,7 +150,7 @@ func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 
 // Register returns once the appender key exists.
 func (a *Appender) Register(ctx context.Context, b *Buffer) error {
-	err := a.lockRegisteredAppends(ctx, b, false)
+	err := a.lockRegisteredAppends(ctx, b, false, b.IsPreferred()) // The first append then needs no commit.
 	if err == nil {
 		b.mutex.Unlock()
 	}

@@ -39,6 +39,8 @@ type Buffer struct {
 	isPending atomic.Bool
 	// registeredAppender has an appender key for the file. It is written under publishing.
 	registeredAppender atomic.Pointer[Appender]
+	// mayDelayAppends means that the key of registeredAppender is active. It is written under publishing, and cleared under mutex too.
+	mayDelayAppends atomic.Bool
 	// isAnnounced means that the meta.ClassUnsavedAppend key exists. It is written under publishing.
 	isAnnounced atomic.Bool
 	// isActive means that an append has come since the last maintenance pass, and isIdle that none came before that pass either.
@@ -245,7 +247,7 @@ func (a *Appender) lockReservedAppends(ctx context.Context, b *Buffer, writer Wr
 		length += meta.ChunkSize
 	}
 	for start := a.incarnation.Now(); ; {
-		if err := a.lockRegisteredAppends(ctx, b, a.config.Subscriptions.AnnounceAppend(b.inode)); err != nil {
+		if err := a.lockRegisteredAppends(ctx, b, a.config.Subscriptions.AnnounceAppend(b.inode), !isSynchronous); err != nil {
 			return err
 		} else if a.incarnation.Lifetime.Err() != nil || writer.GetFailure() != nil {
 			b.mutex.Unlock()
@@ -283,7 +285,7 @@ type Writer interface {
 	FailIfFull(err error) error
 }
 
-// Append buffers data, and reports whether the buffer or the node's dirty memory is full.
+// Append buffers data, and reports whether the buffer or the node's dirty memory is full, or the appender key is passive.
 func (a *Appender) Append(ctx context.Context, b *Buffer, writer Writer, data []byte, isSynchronous bool) (needsPublication bool, _ error) {
 	if err := a.incarnation.WaitUntilValid(ctx); err != nil {
 		return false, err
@@ -292,9 +294,9 @@ func (a *Appender) Append(ctx context.Context, b *Buffer, writer Writer, data []
 	}
 	b.data, b.hasAcceptedData = append(b.data, data...), b.hasAcceptedData || !isSynchronous
 	b.isPending.Store(true)
-	isFull := len(b.data) >= maxBufferedAppendBytes
+	isDue := len(b.data) >= maxBufferedAppendBytes || (!isSynchronous && !b.mayDelayAppends.Load())
 	b.mutex.Unlock()
-	return a.config.DirtyBytes.Add(int64(len(data))) > a.config.MaxDirtyBytes || isFull, nil
+	return a.config.DirtyBytes.Add(int64(len(data))) > a.config.MaxDirtyBytes || isDue, nil
 }
 
 // appendExclusively succeeds once data is in the inode's buffer, even if that is retained.

@@ -23,6 +23,25 @@ const (
 // WaitForAppenders returns once the appends that other nodes buffered before the call are published, or the file is
 // marked. It returns ErrStalled as soon as isStalled, which precedes every wait for another node, reports true.
 func (l *Log) WaitForAppenders(ctx context.Context, number uint64, isStalled func() bool) error {
+	return l.waitForSelectedAppenders(ctx, number, isStalled, func(kv.Pair) bool { return true })
+}
+
+// WaitForBufferedAppends is WaitForAppenders without the wait for nodes that only have an unfinished handle, and so for the marks of those.
+func (l *Log) WaitForBufferedAppends(ctx context.Context, number uint64, isStalled func() bool) error {
+	return l.waitForSelectedAppenders(ctx, number, isStalled, l.isOtherBufferingAppender)
+}
+
+// HasBufferingAppenders reports whether another node may have buffered appends.
+func (l *Log) HasBufferingAppenders(ctx context.Context, number uint64) (bool, error) {
+	snapshot, err := l.incarnation.Client.Read(ctx, kv.List(meta.ClassAppender.Key(number)))
+	return err == nil && slices.ContainsFunc(snapshot.Results[0].Pairs, l.isOtherBufferingAppender), err
+}
+
+func (l *Log) isOtherBufferingAppender(pair kv.Pair) bool {
+	return meta.GetKeyNumber(pair.Key, 1) != l.incarnation.ID && string(pair.Value) != meta.PassiveAppender
+}
+
+func (l *Log) waitForSelectedAppenders(ctx context.Context, number uint64, isStalled func() bool, isSelected func(kv.Pair) bool) error {
 	snapshot, err := l.incarnation.Client.Read(ctx, kv.List(meta.ClassAppender.Key(number)))
 	if err != nil {
 		return err
@@ -34,7 +53,7 @@ func (l *Log) WaitForAppenders(ctx context.Context, number uint64, isStalled fun
 		for _, pair := range snapshot.Results[0].Pairs {
 			appender := meta.GetKeyNumber(pair.Key, 1)
 			revisions[pair.Key] = slices.Compact(append(revisions[pair.Key], pair.ModRevision))
-			if appender == l.incarnation.ID || pair.CreateRevision > startRevision || len(revisions[pair.Key]) > renewalsPerWait {
+			if appender == l.incarnation.ID || pair.CreateRevision > startRevision || len(revisions[pair.Key]) > renewalsPerWait || !isSelected(pair) {
 				continue
 			} else if isWaiting = true; isStalled() {
 				return txn.ErrStalled

@@ -146,6 +146,7 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 		m.config.AppendLog.StartCompaction(n.inode)
 		return appendlog.ErrSharedAppend
 	} else if err == nil {
+		n.mayHaveOtherAppenders = true
 		m.startHandover(n, successor)
 	}
 	return err

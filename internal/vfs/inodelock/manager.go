@@ -89,6 +89,8 @@ type File struct {
 	pageLock     atomic.Pointer[pageLock]
 	// isContested means that the latest exclusive lock was taken after a wait for another node.
 	isContested atomic.Bool
+	// mayHaveOtherAppenders is guarded by the inode's Mutex, and valid under the exclusive lock; see append_order.go.
+	mayHaveOtherAppenders bool
 	// latestRecall is the last one that was reported.
 	latestRecall atomic.Pointer[kv.Pair]
 	// handover is that of the latest exclusive lock, or nil if no node was queued behind it. It is written under the inode's Mutex.

@@ -36,11 +36,20 @@ type ContentChange struct {
 	IsAppend       bool
 	// isWriteRequest means that the kernel then raises its size to offset plus length.
 	isWriteRequest bool
+	// The call of a write can have other pieces. laterByteCount is the length of those that follow.
+	isLaterPiece   bool
+	laterByteCount uint64
 }
 
 // DescribeWrite returns the change of a WRITE request.
 func DescribeWrite(offset uint64, data []byte, isAppend bool) ContentChange {
-	return ContentChange{offset, uint64(len(data)), isAppend, true}
+	return ContentChange{Offset: offset, Length: uint64(len(data)), IsAppend: isAppend, isWriteRequest: true}
+}
+
+// AsPiece returns c as a piece of a call, of which remainingByteCount bytes are not yet written.
+func (c ContentChange) AsPiece(isLaterPiece bool, remainingByteCount uint64) ContentChange {
+	c.isLaterPiece, c.laterByteCount = isLaterPiece, max(remainingByteCount, c.Length)-c.Length
+	return c
 }
 
 // getRange includes the gap after the end of a file that has size bytes.
@@ -129,8 +138,16 @@ func (n *File) mayZeroNewerData(offset, end uint64) bool {
 		pending.changeTimeAtRelease != 0 && pending.changeTimeAtRelease != n.content.GetWorkingRecord().ChangeTime
 }
 
+// lockInOrder is Files.LockExclusive. The first piece of a call waits for all, because the others must keep the lock that an appender may need.
+func (m *Manager) lockInOrder(ctx context.Context, n *File, mayShare bool, change ContentChange) error {
+	if change.IsAppend || change.isLaterPiece {
+		return m.files.LockExclusive(ctx, n.inode, mayShare)
+	}
+	return m.files.LockAfterEarlierAppends(ctx, n.inode, change.Offset+change.Length+change.laterByteCount)
+}
+
 func (m *Manager) lockWithoutAffectedPages(ctx context.Context, n *File, mayShare bool, change ContentChange) error {
-	if err := m.files.LockExclusive(ctx, n.inode, mayShare); err != nil {
+	if err := m.lockInOrder(ctx, n, mayShare, change); err != nil {
 		return err
 	}
 	for {

@@ -57,6 +57,8 @@ type Files interface {
 	GetAttributesAfterChange(n *metacache.Inode) (metacache.Attributes, error)
 	// LockExclusive returns with the inode's Mutex and the exclusive lock held. With mayShare, it fails if appends should take no lock.
 	LockExclusive(ctx context.Context, n *metacache.Inode, mayShare bool) error
+	// LockAfterEarlierAppends is LockExclusive for a change of the bytes below end, which must not overtake other nodes' buffered appends.
+	LockAfterEarlierAppends(ctx context.Context, n *metacache.Inode, end uint64) error
 	// LockForPageFill returns with the inode's Mutex held, and a lock whose release drops the pages.
 	LockForPageFill(ctx context.Context, n *metacache.Inode) error
 	// ReportDiscardedPages follows each drop of pages, under the inode's Mutex.

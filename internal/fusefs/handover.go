@@ -37,6 +37,8 @@ type State struct {
 	LastMarker     uint64
 	AdvancingFlags []uint32
 	HasProbedRing  bool
+	// HasUnreportedLoss makes the next syncfs fail.
+	HasUnreportedLoss bool
 	// ReportedSizes is keyed by inode, and then by process.
 	ReportedSizes map[uint64]map[uint32]uint64
 }
@@ -123,7 +125,7 @@ func (s *Server) Export() *State {
 	o := s.operations
 	state := &State{
 		Connection: s.device.Export(), MountPoint: s.mountPoint, StatePath: s.state.GetFile().Name(), Directories: s.directories.Export(),
-		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{},
+		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{}, HasUnreportedLoss: o.fs.HasUnreportedLoss(),
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
 		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
 	}
@@ -166,6 +168,9 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 	}
 	s.operations.retries.Import(state.Retries)
 	s.operations.reportedSizes.importSizes(state.ReportedSizes)
+	if state.HasUnreportedLoss {
+		fs.ImportUnreportedLoss()
+	}
 	for _, thread := range state.RetryingThreads {
 		markDuringRetry(&s.retryingThreads, thread)
 	}

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
@@ -10,9 +11,26 @@ import (
 )
 
 // SyncAll implements syncfs(2): it saves the writes that have returned on this node, and makes them visible on all nodes. It finishes
-// no handle, because any program can call it at any time.
+// no handle, because any program can call it at any time. As on a local file system, it also fails once after any loss, of which
+// nothing else may tell the writer: no call follows the stores to a mapping that has outlasted its descriptor.
 func (fs *FileSystem) SyncAll(ctx context.Context) error {
-	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
+	err := fs.session.Load().saveAllWrites(ctx)
+	if lossCount := fs.CountLostBuffers(); fs.reportedLossCount.Swap(lossCount) != lossCount {
+		return cmp.Or(err, txn.ErrLostWrites)
+	}
+	return err
+}
+
+// HasUnreportedLoss reports whether the next SyncAll fails because of lost writes.
+func (fs *FileSystem) HasUnreportedLoss() bool {
+	return fs.reportedLossCount.Load() != fs.CountLostBuffers()
+}
+
+// ImportUnreportedLoss follows a predecessor's HasUnreportedLoss that has reported true.
+func (fs *FileSystem) ImportUnreportedLoss() { fs.reportedLossCount.Store(math.MaxUint64) }
+
+func (s *session) saveAllWrites(ctx context.Context) error {
+	fs := s.fs
 	if err := s.runOnMatchingInodes(func(n *inode) bool { return n.kernel.MayHaveDirtyPages() }, func(n *inode) error {
 		return s.kernel.WaitForStartedWriteback(ctx, &n.kernel)
 	}); err != nil {
@@ -22,7 +40,7 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 		record := n.GetRecord()
 		return n.data.HasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
 	}
-	err := s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
+	return s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
 		n := fs.table.acquire(listed.GetNumber())
 		defer fs.table.release(n)
 		n.completeness.NoteSave()
@@ -31,8 +49,4 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 		}
 		return cmp.Or(s.storeCompleteness(ctx, n, filedata.KeepLock), s.subscriptions.NotifySubscribers(ctx, &n.subscription))
 	})
-	if err == nil && fs.CountLostBuffers() != lossCount { // Another call's publication has failed.
-		return txn.ErrLostWrites
-	}
-	return err
 }

@@ -139,3 +139,27 @@ func TestSyncfsSavesMappedStores(t *testing.T) {
 	node.Kill()
 	testfs.RequireContent(t, b+"/data", expected)
 }
+
+func TestSyncfsReportsAnEarlierLossOnce(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	for name, reloads := range map[string]bool{"same process": false, "after a reload": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, a, b := startClusterWithTarget(t)
+			root := int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())
+			startBufferedWriter(t, a+"/lost")
+			cluster.GetNode(0).Pause()
+			require.NoError(t, os.Remove(b+"/lost")) // It fences node 0.
+			cluster.GetNode(0).Resume()
+			testfs.WaitForService(t, a)
+			if reloads {
+				cluster.GetNode(0).Reload(a)
+			}
+			require.ErrorIs(t, unix.Syncfs(root), unix.EIO)
+			startBufferedWriter(t, a+"/later")
+			require.NoError(t, unix.Syncfs(root))
+			testfs.RequireContent(t, b+"/later", "buffered")
+		})
+	}
+}

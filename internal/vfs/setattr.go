@@ -51,6 +51,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		}
 	}
 	if change.ModifyTime != nil {
+		n.data.NoteExplicitTime()
 		if err := n.applyEarlierStoreTime(ctx, s); err != nil {
 			return Attributes{}, err
 		}

@@ -253,6 +253,7 @@ func serveWriterProbe(s *session, probe kv.Pair) {
 		}
 	}
 	n.subscription.NoteProbe()
+	n.data.NoteProbe()
 	if n.storeLoss(s.Lifetime, s); !n.completeness.HasLoss() && !s.fs.config.Kernel.HasConnectionEnded() {
 		var operation kv.Operation
 		lock.PlanAcknowledgement(&operation, probe)

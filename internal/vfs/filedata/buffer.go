@@ -20,6 +20,9 @@ const DirtyMemoryShare = 8
 // OpenBuffer requires the inode's mutex and the exclusive lock.
 func (w *Writer) OpenBuffer(n *File) *writeback.Buffer {
 	if n.buffer == nil {
+		if !n.isReplacingBuffer {
+			n.publication.isProbed.Store(false)
+		}
 		n.buffer = w.config.Storage.NewBuffer(n.inode.GetRecord(), func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
 			return w.config.Reader.GetExtentBlock(ctx, n.contents, index)
 		})
@@ -66,6 +69,8 @@ func (w *Writer) BufferWrite(ctx context.Context, n *File, offset uint64, data [
 		modifyTime := b.Record.ModifyTime
 		if w.MarkModified(b.Record, options.ClearsPrivileges); options.KeepsModifyTime {
 			b.Record.ModifyTime = modifyTime
+		} else {
+			n.publication.writeTime.Store(b.Record.ModifyTime)
 		}
 		if w.config.Storage.DirtyBytes.Load() > w.config.MemoryLimit/DirtyMemoryShare && n.retention.GetCause() == retention.None {
 			_ = b.WriteOut() // The publication repeats it.

@@ -127,6 +127,9 @@ func (w *Writer) Publish(n *File, release LockRelease, operation *kv.Operation) 
 		record = n.inode.GetRecord().Clone()
 	}
 	if err == nil {
+		if b != nil {
+			w.applyPublicationTime(n)
+		}
 		receipt := w.UpdateCompleteness(n, record, false)
 		if record.MappedHoleBlocks = n.countMappedHoles(record); release == DropLock {
 			record.ClearWriter()

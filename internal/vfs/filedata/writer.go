@@ -126,6 +126,7 @@ type File struct {
 	// isModifying means that buffer holds only the change of the call that has the Mutex, which returns any failure itself.
 	isModifying bool
 	holes       holes.Set
+	publication publicationTime
 }
 
 // Initialize precedes all other uses.

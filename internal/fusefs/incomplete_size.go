@@ -7,6 +7,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/readfailure"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -74,7 +76,9 @@ func (o *operations) forgetReportedSize(file *openFile, thread uint32) {
 
 // noteFailedRead follows the failure of a READ with err. Only a call of the read family is known to return the error of its first request.
 func (o *operations) noteFailedRead(ctx context.Context, in *fuse.ReadIn, err error) {
-	if !errors.Is(err, vfs.ErrIncompleteFile) {
+	if errors.Is(err, kv.ErrFenced) && !o.files.get(in.Fh).IsAtKnownEnd(in.Offset) {
+		readfailure.SignalReader(ctx, o.server.proc, in)
+	} else if !errors.Is(err, vfs.ErrIncompleteFile) {
 		return
 	} else if call, _ := o.server.proc.ReadCall(ctx, in.Pid); call.IsRead() {
 		o.files.get(in.Fh).NoteFailedReadCall(in.Offset)

@@ -81,6 +81,12 @@ func (h *Handle) limitRead(ctx context.Context, offset uint64, length, requested
 // returned the error, the handle can read the bytes that were saved after a stat.
 func (h *Handle) NoteFailedReadCall(offset uint64) { h.reportedEnd.NoteFailedCall(offset) }
 
+// IsAtKnownEnd reports whether offset is the size of the last version that this node has seen, and no writer has left that unfinished.
+func (h *Handle) IsAtKnownEnd(offset uint64) bool {
+	record := h.inode.GetRecord()
+	return record != nil && record.Size == offset && !record.SharedAppend && !completeness.MayLimitReads(record)
+}
+
 // NoteReportedSize precedes the reply to a stat of inode whose size includes the unreadable byte. No open handle then gets that
 // byte before an error, even if another write saves it.
 func (fs *FileSystem) NoteReportedSize(inode, size uint64) {

@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/readfailure"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/markrequest"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -58,23 +60,20 @@ func (f *refuser) answer(connection *transport.Clone, r transport.Request) {
 		}()
 		return
 	case transport.OpSetLock, transport.OpSetLockWait: // A holder that ignores the error of its unlock would report its changes as saved.
-		f.heldCount.Add(1)
-		go func() {
-			defer f.heldCount.Add(-1)
-			waitUnlessKilled(f.holdersKilled, header)
-			refuse()
-		}()
+		f.refuseAfter(func() { waitUnlessKilled(f.holdersKilled, header) }, refuse)
 		return
+	case transport.OpRead:
+		if in := *transport.CastPrefix[fuse.ReadIn](r); readfailure.MayCutStream(&in) {
+			f.refuseAfter(func() { readfailure.SignalReader(context.Background(), procinfo.Host, &in) }, refuse)
+			return
+		}
 	}
 	file, kind, sufficientKind := f.findRequiredMark(r)
 	if kind <= file.Exposure.Committed {
 		refuse()
 		return
 	}
-	f.heldCount.Add(1)
-	go func() {
-		defer f.heldCount.Add(-1)
-		defer refuse()
+	f.refuseAfter(func() {
 		// The call of a killed thread need not have started, and no program sees its result.
 		if !waitUnlessKilled(f.holdersKilled, header) || f.killer.IsKilled(header.Pid) {
 			return
@@ -82,6 +81,15 @@ func (f *refuser) answer(connection *transport.Clone, r transport.Request) {
 		if marked := f.startMark(file, kind); sufficientKind > file.Exposure.Committed {
 			waitUnlessKilled(marked, header)
 		}
+	}, refuse)
+}
+
+func (f *refuser) refuseAfter(prepare, refuse func()) {
+	f.heldCount.Add(1)
+	go func() {
+		defer f.heldCount.Add(-1)
+		prepare()
+		refuse()
 	}()
 }
 
@@ -195,7 +203,8 @@ func (f *refuser) answerLeftRequest(connection *transport.Clone, r transport.Req
 	}
 }
 
-// isNeeded reports whether the end of the connection could fail a call before its mark.
+// isNeeded reports whether the end of the connection could fail a call before its mark or signal.
 func (f *refuser) isNeeded() bool {
-	return len(f.state.ListExposedFiles()) > 0 || f.heldCount.Load() > 0 || f.markingCount.Load() > 0
+	hasReader := slices.ContainsFunc(f.state.ListFiles(), func(file mountstate.File) bool { return !file.IsWritable })
+	return hasReader || len(f.state.ListExposedFiles()) > 0 || f.heldCount.Load() > 0 || f.markingCount.Load() > 0
 }

@@ -233,7 +233,7 @@ func (s *Server) forwardInterrupt(unique uint64) {
 }
 
 // scheduleInterrupt cancels a request after remaining, or once the node has been unhealthy at both ends of an interruptDelay.
-// A single check could fall into the short lapse of an election. As on ext4, only a fatal signal ends a write, because stdio drops its buffer after EINTR.
+// A single check could fall into the short lapse of an election.
 func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUnhealthy bool) {
 	time.AfterFunc(min(interruptDelay, remaining), func() {
 		if remaining == healthyInterruptDelay {
@@ -241,13 +241,24 @@ func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUn
 		}
 		isUnhealthy := s.operations.fs.CheckHealth() != nil
 		isDue := remaining <= interruptDelay || (wasUnhealthy && isUnhealthy)
-		if thread, opcode, _ := s.device.FindCaller(unique); isDue && opcode == transport.OpWrite {
+		if thread, opcode, _ := s.device.FindCaller(unique); isDue && needsFatalSignal(opcode) && !dcache.IsOwnThread(thread) {
 			isDue, remaining = s.isEndedBySignal(thread), 2*interruptDelay
 		}
 		if s.device.Interrupt(unique, func(uint32) bool { return isDue }) && !isDue {
 			s.scheduleInterrupt(unique, remaining-interruptDelay, isUnhealthy)
 		}
 	})
+}
+
+// needsFatalSignal reports whether programs would misread EINTR, which a local file system never returns for such a request. stdio drops the
+// buffer of a failed write. Shells, R and Python take a failed lookup, listing or read for an absent file or the end.
+func needsFatalSignal(opcode uint32) bool {
+	switch opcode {
+	case transport.OpWrite, transport.OpRead, transport.OpLookup, transport.OpGetAttributes, transport.OpGetXattr, transport.OpListXattr,
+		transport.OpReadLink, transport.OpOpen, transport.OpOpenDirectory, transport.OpReadDirectory, transport.OpLseek:
+		return true
+	}
+	return false
 }
 
 // Answer implements transport.Handler.

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -97,4 +99,19 @@ func TestReadThatFailsWithinAFileEndsItsProgram(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedFirstReadEndsItsProgram(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "input"), "line\n")
+	resume, waitForFields := startReadingJob(t, lineCopier+" 0", cluster.GetMount(0, "input"))
+	cluster.GetNode(0).Kill()
+	resume()
+	var violation error
+	if fields := waitForFields(); fields[0] == "0" {
+		violation = errors.New("the program has succeeded without a line")
+	}
+	knownbug.ExpectViolation(t, "W22", "without a line", violation)
 }

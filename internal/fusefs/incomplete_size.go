@@ -82,7 +82,6 @@ func (o *operations) noteFailedRead(ctx context.Context, in *fuse.ReadIn, err er
 		return
 	} else if call, _ := o.server.proc.ReadCall(ctx, in.Pid); call.IsRead() {
 		o.files.get(in.Fh).NoteFailedReadCall(in.Offset)
-		readfailure.SignalReader(ctx, o.server.proc, in)
 	}
 }
 

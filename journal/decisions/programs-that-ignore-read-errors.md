@@ -39,7 +39,7 @@ One run of each reader on the tester's output, which has a saved header and 0 of
 |---|---|---|
 | `EIO` after the saved bytes | Yes | 9: `bcftools view` and `stats`, bgzip, R, Perl, bash's `read`, xargs, parallel, `sqlite3 .import` |
 | `EIO` from `open` | No: a `close` has saved the header | Not run |
-| `EIO` with `SIGBUS` (COMMIT) | Yes | 0 |
+| `EIO` with `SIGBUS` (commit 13118fe8) | Yes | 0 |
 
 The signal has the fewest silent results, and it is **not enabled yet**. It also ended the three readers that report the error: `cat`, awk and Python. By reading it would end `tar` and `rsync` at the first marked log, so a backup would omit the rest.
 With it, 4 of the 31 reproductions of this part lost their verdict, because their own process died. Three of those were reading *whole* files with a false mark. So the false marks must be fixed first.

@@ -27,7 +27,7 @@ type Disk interface {
 
 // Contents holds the data of the chunks of one Read.
 type Contents struct {
-	// Data has the valid bytes of each chunk.
+	// Data has the valid bytes of each chunk, and none for a hole.
 	Data   [][]byte
 	buffer []byte
 }
@@ -63,7 +63,9 @@ func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	for position := 0; position < len(order) && err == nil; position++ {
 		index := order[position]
 		chunk := chunks[index]
-		if err = verifyChunk(device, chunk, remaining[:chunk.Length]); err != nil {
+		if chunk.IsHole() {
+			continue
+		} else if err = verifyChunk(device, chunk, remaining[:chunk.Length]); err != nil {
 			metrics.ChecksumErrors.Inc()
 			err = fmt.Errorf("chunk at disk block %d: %w", chunk.Runs[0].Block, err)
 		}

@@ -47,3 +47,9 @@ func TestRestoredVolumeRefusesOnlyOldChunks(t *testing.T) {
 		require.NoError(t, verifyChunk(RestrictReads(nil, meta.Volume{}), oldChunk, data), name)
 	}
 }
+
+func TestRestoredVolumeReadsAHole(t *testing.T) {
+	contents, err := Read(RestrictReads(nil, meta.Volume{MayHaveReusedBlocks: true}), []meta.Chunk{{}})
+	require.NoError(t, err)
+	require.Empty(t, contents.Data[0])
+}

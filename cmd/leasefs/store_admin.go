@@ -106,7 +106,7 @@ func newStoreBackupCommand() *cobra.Command {
 			return err
 		}
 		return store.SaveBackup(command.Context(), target.Endpoints, target.TLS, arguments[0], func(backup *os.File) error {
-			return storeimage.CheckReplacement(arguments[0], backup, target.Volume)
+			return storeimage.CheckReplacement(arguments[0], backup)
 		})
 	}
 	return command

@@ -16,6 +16,9 @@ func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
 		cluster, directory := startSmallCluster(t, store), t.TempDir()
 		path := directory + "/backup"
 		testfs.WriteFile(t, path, "no backup")
+		cluster.Run("store", "backup", path).RequireFailure(t, "is no valid backup", "is kept")
+		requireContent(t, path, []byte("no backup"))
+		testfs.WriteFile(t, path, "")
 		for range 2 {
 			cluster.Run("store", "backup", path).RequireSuccess(t)
 		}
@@ -24,6 +27,7 @@ func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
 
 		target := testvolume.StartStore(t, "")[0]
 		harness.Run(t, "store", "backup", path, "--endpoints", target).RequireFailure(t, "is kept", "no such volume")
+		harness.Run(t, "store", "backup", path, "--endpoints", target, "--volume", "other").RequireFailure(t, "is kept", "no such volume")
 		startSmallCluster(t, store).Run("store", "backup", path).RequireFailure(t, "is kept", "a different volume")
 		cluster.GetNode(0).Terminate()
 		cluster.Run("migrate", "--to-endpoints", target).RequireSuccess(t)
@@ -38,12 +42,12 @@ func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
 func TestBackupFollowsOnlyTheCallersSymbolicLink(t *testing.T) {
 	runOnEachStore(t, func(t *testing.T, store string) {
 		cluster, link, target := startSmallCluster(t, store), t.TempDir()+"/link", t.TempDir()+"/target"
-		testfs.WriteFile(t, target, "no backup")
+		testfs.WriteFile(t, target, "")
 		require.NoError(t, os.Symlink(target, link))
 		cluster.Run("store", "backup", link).RequireSuccess(t)
 		expected, err := os.ReadFile(link)
 		require.NoError(t, err)
-		require.NotEqual(t, "no backup", string(expected))
+		require.NotEmpty(t, expected)
 		requireContent(t, target, expected)
 
 		testfs.SkipUnlessRoot(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
@@ -19,45 +20,82 @@ type savedVolume struct {
 	stateError error
 }
 
-// CheckReplacement fails if the backup at path has the named volume, unless the backup in replacement has a later
-// state of the same volume that nodes can join. A file that is absent or no valid backup can always be replaced.
-func CheckReplacement(path string, replacement *os.File, volumeName string) error {
-	file, err := os.Open(path)
+// CheckReplacement fails unless path is absent, an empty regular file, or a backup that replacement supersedes. For each
+// volume of that backup, replacement must have a later state that nodes can join.
+func CheckReplacement(path string, replacement *os.File) error {
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
+	} else if !info.Mode().IsRegular() {
+		return fmt.Errorf("%q has mode %s, expected a regular file", path, info.Mode())
+	} else if info.Size() == 0 {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
 	}
 	defer file.Close()
-	previous, err := readSavedVolume(file, volumeName)
-	if _, isIOError := errors.AsType[*fs.PathError](err); isIOError {
-		return err
-	} else if err != nil || previous.AreaCount == 0 || previous.MigrationRole != "" {
-		return nil
+	previous, err := readSavedVolumes(file)
+	if err != nil {
+		return fmt.Errorf("%q is no valid backup, and is kept until you move it away: %w", path, err)
 	}
-	current, err := readSavedVolume(replacement, volumeName)
-	switch {
-	case err != nil:
+	current, err := readSavedVolumes(replacement)
+	if err != nil {
 		return err
-	case current.stateError != nil:
-		err = current.stateError
-	case current.UUID != previous.UUID:
-		err = fmt.Errorf("the key store holds a different volume, %s", current.UUID)
-	case current.generation < previous.generation:
-		err = fmt.Errorf("%w: it has generation %d, but the file has %d", meta.ErrStoreRestored, current.generation, previous.generation)
-	default:
-		return nil
 	}
-	return fmt.Errorf("%q is a backup of volume %s, and is kept until you move it away: %w", path, previous.UUID, err)
+	for name, volume := range previous {
+		if err := volume.checkSuccessor(current[name]); err != nil {
+			return fmt.Errorf("%q is a backup of volume %q (%s), and is kept until you move it away: %w", path, name, volume.UUID, err)
+		}
+	}
+	return nil
 }
 
-func readSavedVolume(file *os.File, volumeName string) (saved savedVolume, err error) {
-	prefix := kv.GetVolumePrefix(volumeName)
-	reader, err := openBackup(file, prefix)
+// checkSuccessor takes nil if the new backup has no volume of that name.
+func (v *savedVolume) checkSuccessor(current *savedVolume) error {
+	switch {
+	case v.AreaCount == 0 || v.MigrationRole != "":
+		return nil
+	case current == nil:
+		return meta.ErrNoVolume
+	case current.stateError != nil:
+		return current.stateError
+	case current.UUID != v.UUID:
+		return fmt.Errorf("the key store holds a different volume, %s", current.UUID)
+	case current.generation < v.generation:
+		return fmt.Errorf("%w: it has generation %d, but the file has %d", meta.ErrStoreRestored, current.generation, v.generation)
+	}
+	return nil
+}
+
+// readSavedVolumes returns the volumes of a backup by name.
+func readSavedVolumes(file *os.File) (map[string]*savedVolume, error) {
+	root, _, _ := strings.Cut(kv.GetVolumePrefix(""), "/")
+	reader, err := openBackup(file, root+"/")
 	if err != nil {
-		return saved, err
+		return nil, err
 	}
 	defer reader.Close()
+	volumes := map[string]*savedVolume{}
+	for start := root + "/"; ; {
+		name, exists := "", false
+		err := reader.Scan(start, root+"0", func(key string, _ []byte, _ int64) bool { // "0" follows "/".
+			name, _, exists = strings.Cut(key[len(root)+1:], "/")
+			return !exists
+		})
+		if err != nil || !exists {
+			return volumes, err
+		} else if volumes[name], err = readSavedVolume(reader, kv.GetVolumePrefix(name)); err != nil {
+			return nil, err
+		}
+		start = root + "/" + name + "0"
+	}
+}
+
+func readSavedVolume(reader backupReader, prefix string) (*savedVolume, error) {
 	var pairs [3]kv.Pair
 	for index, key := range []string{prefix + meta.ClassVolume.Key(), prefix + meta.ClassGeneration.Key(), wire.RestoreKey} {
 		err := reader.Scan(key, key+"\x00", func(_ string, value []byte, modRevision int64) bool {
@@ -65,9 +103,10 @@ func readSavedVolume(file *os.File, volumeName string) (saved savedVolume, err e
 			return false
 		})
 		if err != nil {
-			return saved, err
+			return nil, err
 		}
 	}
+	saved := &savedVolume{}
 	saved.generation, _ = meta.DecodeNumber(pairs[1].Value) // A counter that does not decode counts as 0.
 	if saved.Volume, saved.stateError = meta.DecodeVolume(pairs[0]); saved.stateError == nil {
 		saved.stateError = errors.Join(saved.CheckComplete(), meta.CheckRestoreRevision(pairs[2].ModRevision, pairs[0].ModRevision))

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/migrate"
 	"github.com/leasefs/leasefs/internal/volume"
 )
 
@@ -79,14 +80,34 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 	}
 	copied := offline.Volume
 	copied.UUID, copied.MigrationRole, copied.DiskUUID = uuid.New(), meta.MigrationTarget, copied.UUID
+	copied.FormatVersion = meta.FormatVersion // Older programs could not decode the copied inodes, and would ignore the role.
+	startRevision := source.GetRevision()
 	targetRevision, err := copyAndCheck(ctx, source, target, offline, copied, progress)
 	if err != nil {
 		return meta.Volume{}, 0, err
+	} else if err := convertCopy(ctx, target, offline, targetRevision); err != nil {
+		return meta.Volume{}, 0, fmt.Errorf("convert the copy from format version %d: %w", offline.Volume.FormatVersion, err)
 	}
 	offline.Volume = copied
-	// Older programs would ignore the role.
-	offline.Volume.MigrationRole, offline.Volume.FormatVersion = meta.MigrationSource, meta.FormatVersion
-	return copied, targetRevision, offline.CommitVolume(ctx, &kv.Operation{})
+	offline.Volume.MigrationRole = meta.MigrationSource
+	var operation kv.Operation
+	operation.RequireNoneNewer(meta.ClassMarkRequest.GetSpan(), startRevision) // The mount of a stopped node disregards the offline lock.
+	return copied, targetRevision, offline.CommitVolume(ctx, &operation)
+}
+
+// convertCopy converts the keys that target has from source. The source keeps its format version until it is retired.
+func convertCopy(ctx context.Context, target *kv.Client, source *records.Offline, targetRevision int64) error {
+	commit := func(ctx context.Context, operation *kv.Operation) error {
+		operation.RequireRevision(meta.ClassVolume.Key(), targetRevision)
+		_, err := target.Apply(ctx, operation)
+		return err
+	}
+	if err := migrate.ConvertKeys(ctx, target, source.Volume, commit); err != nil {
+		return err
+	}
+	var operation kv.Operation
+	operation.Put(meta.ClassIncarnation.Key(), meta.EncodeCounter(source.LastIncarnation, meta.FormatVersion))
+	return commit(ctx, &operation)
 }
 
 // copyAndCheck returns the revision at which the target has the volume record copied.

@@ -101,7 +101,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if state.CheckRecovered() != nil || stamp.Generation > generation || offline.Volume.FormatVersion == 1 { // Version 1 has no stamps.
 		skippedCount = skippedIncarnations
 	}
-	hasLostWrites, err := membership.MayHaveLostWrites(ctx, config.Client, stamp)
+	hasLostWrites, err := membership.MayHaveLostWrites(ctx, config, stamp)
 	if err != nil {
 		return err
 	}
@@ -117,14 +117,14 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	}
 	recovered := offline.Volume
 	recovered.RecoveryID = rand.Text()
-	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, recovered, generation)
+	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, recovered, generation, hasLostWrites)
 	if err != nil {
 		return err
 	}
-	if err := migrate.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
+	if err := migrate.ConvertKeys(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
 		return err
 	}
-	if err := migrate.MarkOpenWriters(ctx, config.Client, offline.Commit); err != nil {
+	if err := migrate.MarkOpenWriters(ctx, config.Client, offline.Commit); err != nil { // 0.6.0 has raised the version without this.
 		return err
 	}
 	// No process joins again after a recovery, so none needs its pins. Retained areas stay.

@@ -92,7 +92,7 @@ func (r *repairer) recountUsage(ctx context.Context, _ []Violation) error {
 
 // completeUsage counts the usage unless the stored count is complete. An interrupted run can have left it incomplete without a violation.
 func (r *repairer) completeUsage(ctx context.Context) error {
-	if r.offline.Volume.FormatVersion == 1 { // Its nodes log no usage, so a count would be outdated by the upgrade.
+	if r.offline.Volume.FormatVersion < meta.FormatVersion { // A count is no reason to convert a volume without violations. Its nodes count the usage.
 		return nil
 	}
 	if usage, err := quota.ReadUsage(ctx, r.client); err != nil || usage.IsComplete {

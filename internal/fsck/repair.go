@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/migrate"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
@@ -149,10 +151,25 @@ func (r *repairer) issueIncarnation(ctx context.Context) error {
 	}
 	r.offline.LastIncarnation++
 	r.incarnation = r.offline.LastIncarnation
+	if err := r.convertVolume(ctx); err != nil {
+		return err
+	}
 	var operation kv.Operation
 	operation.Put(meta.ClassTombstone.Key(r.incarnation), nil)
 	quota.PlanRecount(&operation) // Repairs do not log their usage changes.
 	return r.offline.Commit(ctx, &operation)
+}
+
+// convertVolume precedes the first repair of a volume with an older format version, whose nodes could not decode the repaired records.
+func (r *repairer) convertVolume(ctx context.Context) error {
+	if r.offline.Volume.FormatVersion == meta.FormatVersion {
+		return nil
+	} else if err := migrate.ConvertKeys(ctx, r.client, r.offline.Volume, r.offline.Commit); err != nil {
+		return err
+	}
+	slog.Warn("converting the volume for the repair; older releases will refuse it", "from_version", r.offline.Volume.FormatVersion, "to_version", meta.FormatVersion)
+	r.offline.Volume.FormatVersion = meta.FormatVersion
+	return r.offline.CommitVolume(ctx, &kv.Operation{})
 }
 
 func (r *repairer) quarantineKeys(ctx context.Context, violations []Violation) error {

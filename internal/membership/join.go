@@ -282,7 +282,7 @@ func (i *Incarnation) register(ctx context.Context) error {
 		default:
 			return kv.ErrConflict
 		}
-		err = migrate.MarkUnrecordedAppends(ctx, i.Client, state.Volume, func(ctx context.Context, operation *kv.Operation) error {
+		err = migrate.ConvertKeys(ctx, i.Client, state.Volume, func(ctx context.Context, operation *kv.Operation) error {
 			state.RequireUnchanged(operation)
 			operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 			_, err := i.Client.Apply(ctx, operation)

@@ -27,11 +27,15 @@ type DiskWriter interface {
 // SupersedeStoreCopies records the new volume.RecoveryID on the disk, stamps it with a generation that no copy of the store has, and
 // returns that. After a success no node of any copy can write data, until the caller commits both to its own store.
 // Concurrent calls for two copies can both succeed, but only the last writer of the recovery block then passes readGeneration.
-// The store must have storedGeneration and no member.
+// The store must have storedGeneration and no member. hasLostWrites is the result of MayHaveLostWrites.
 //
 // The store keeps storedGeneration until that commit, so after an error it still needs a recovery, which finds the same slots.
-func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64) (uint64, error) {
-	generation, err := writeRecoveryStamps(ctx, config, volume, storedGeneration)
+func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64, hasLostWrites bool) (uint64, error) {
+	baseGeneration := storedGeneration
+	if hasLostWrites {
+		baseGeneration++ // The stamp must not give discountRecoveryStamps a proof that the disk did not have.
+	}
+	generation, err := writeRecoveryStamps(ctx, config, volume, baseGeneration)
 	if err != nil {
 		return 0, err
 	}
@@ -57,7 +61,7 @@ func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume
 
 // writeRecoveryStamps writes the recovery block and then the stamps, and returns their generation. It attaches only if the
 // disk rejects this host's writes, because the fence agent may not know the host.
-func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64) (uint64, error) {
+func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume, baseGeneration uint64) (uint64, error) {
 	writeStamps := func(writeAt func([]byte, int64) error) (uint64, error) {
 		blocks := disk.AllocateAligned(disk.BlockSize)
 		copy(blocks, volume.EncodeRecoveryBlock(volume.RecoveryID))
@@ -68,7 +72,7 @@ func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume,
 		if err != nil {
 			return 0, err
 		}
-		stamp.Generation = max(stamp.Generation, storedGeneration) + recoveryGenerationStep
+		stamp.Generation = max(stamp.Generation, baseGeneration) + recoveryGenerationStep
 		// A node that has checked the previous stamp can still overwrite one slot, so all of them get the new one.
 		blocks = disk.AllocateAligned(meta.StampLength)
 		for offset := 0; offset < len(blocks); offset += disk.BlockSize {

@@ -26,7 +26,7 @@ const (
 const maxDecompressedBytes = 64 << 20
 
 // FileClasses are the classes that a snapshot copies, in key order. The first number of each key is an inode.
-var FileClasses = []Class{ClassOrphan, ClassAppend, ClassEntry, ClassCompactionOwner, ClassInode, ClassSpilledRange, ClassExtentBlock, ClassDirectoryTime, ClassLateChange, ClassOpenWriter, ClassAppender}
+var FileClasses = []Class{ClassOrphan, ClassAppend, ClassEntry, ClassCompactionOwner, ClassInode, ClassSpilledRange, ClassExtentBlock, ClassDirectoryTime, ClassLateChange, ClassOpenWriter, ClassAppender, ClassMarkRequest}
 
 // Snapshot describes a copy of the FileClasses at one revision. If it is not complete and has no
 // ClassSnapshotCreator key, it stays so, and anyone may remove its keys.

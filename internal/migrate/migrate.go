@@ -13,7 +13,7 @@ import (
 // CommitFunc commits an operation, and must fail if the volume has a member.
 type CommitFunc func(context.Context, *kv.Operation) error
 
-// PlanUpgrade makes a join raise the format version of a volume that has an older one. It follows MarkUnrecordedAppends.
+// PlanUpgrade makes a join raise the format version of a volume that has an older one. It follows ConvertKeys.
 //
 // A join of any release decodes the volume record and commits only if it is unchanged. So all members of a
 // volume with an older version run an older release, and after this commit no such node can join.
@@ -31,18 +31,27 @@ func PlanUpgrade(operation *kv.Operation, state *meta.VolumeState) error {
 	return err
 }
 
-// MarkUnrecordedAppends precedes the upgrade of version 1, whose nodes buffer shared appends without a meta.ClassAppender key.
-// It gives each file whose gate is open such a key for incarnation 0, which is revoked.
-func MarkUnrecordedAppends(ctx context.Context, client *kv.Client, volume meta.Volume, commit CommitFunc) error {
-	if volume.FormatVersion > 1 {
+// ConvertKeys precedes every commit that raises volume.FormatVersion. That commit precedes the first write of an inode, because
+// older releases cannot decode one that this release has encoded.
+func ConvertKeys(ctx context.Context, client *kv.Client, volume meta.Volume, commit CommitFunc) error {
+	switch volume.FormatVersion {
+	case meta.FormatVersion:
 		return nil
+	case 1:
+		return markUnrecordedAppends(ctx, client, commit)
 	}
+	return MarkOpenWriters(ctx, client, commit)
+}
+
+// markUnrecordedAppends converts version 1, whose nodes buffer shared appends without a meta.ClassAppender key.
+// It gives each file whose gate is open such a key for incarnation 0, which is revoked.
+func markUnrecordedAppends(ctx context.Context, client *kv.Client, commit CommitFunc) error {
 	return convertKeys(ctx, client, meta.ClassAppendGate, commit, func(operation *kv.Operation, gate string) {
 		operation.Put(meta.ClassAppender.Key(meta.GetKeyNumber(gate, 0), 0), nil)
 	})
 }
 
-// MarkOpenWriters follows the restore of a backup or snapshot. It replaces each meta.ClassOpenWriter key of version 3 with the appender
+// MarkOpenWriters also follows the restore of a snapshot. It replaces each meta.ClassOpenWriter key of version 3 with the appender
 // key of its revoked incarnation, which counts as a mark.
 func MarkOpenWriters(ctx context.Context, client *kv.Client, commit CommitFunc) error {
 	return convertKeys(ctx, client, meta.ClassOpenWriter, commit, func(operation *kv.Operation, key string) {

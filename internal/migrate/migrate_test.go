@@ -35,7 +35,7 @@ func TestConversionOfEachOlderVersion(t *testing.T) {
 	}{
 		"join of version 1":     {1, join, []string{meta.ClassAppender.Key(sharedLog, 0)}},
 		"join of version 2":     {2, join, nil},
-		"join of version 3":     {3, join, nil},
+		"join of version 3":     {3, join, []string{meta.ClassAppender.Key(openOutput, writer)}},
 		"recovery of version 1": {1, recoverVolume, []string{meta.ClassAppender.Key(sharedLog, 0)}},
 		"recovery of version 2": {2, recoverVolume, nil},
 		"recovery of version 3": {3, recoverVolume, []string{meta.ClassAppender.Key(openOutput, writer)}},

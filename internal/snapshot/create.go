@@ -15,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -133,6 +134,11 @@ func (c *creator) commitWrites(ctx context.Context, operation *kv.Operation) err
 
 func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) error {
 	hook.Pause(hook.BeforeSnapshotCopy)
+	// Without a peer, nothing confirms the silence of a dead member or ends its long lease, so the image has it as alive.
+	earlierMembers, err := membership.ListMembers(ctx, c.client)
+	if err != nil {
+		return err
+	}
 	image, err := downloadImage(func() error { return c.setStage(ctx, meta.CreatorHasImage) })
 	if err != nil {
 		return err
@@ -150,11 +156,16 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 	} else if c.record.LiveIncarnations, err = meta.AddIncarnations(nil, image.Scan(ctx, meta.ClassAlive.GetSpan())); err != nil {
 		return err
 	}
+	for _, member := range earlierMembers {
+		if !member.IsAlive {
+			c.removeLiveIncarnation(member.Incarnation)
+		}
+	}
 	for pair, err := range image.Scan(ctx, meta.ClassSilence.GetSpan()) {
 		if err != nil {
 			return err
 		} else if meta.IsSilenceConfirmed(pair) {
-			c.record.LiveIncarnations = slices.DeleteFunc(c.record.LiveIncarnations, func(id uint64) bool { return id == meta.GetKeyNumber(pair.Key, 0) })
+			c.removeLiveIncarnation(meta.GetKeyNumber(pair.Key, 0))
 		}
 	}
 	references, err := c.storeSegments(ctx, image)
@@ -166,6 +177,10 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 	c.record.InodeCount, c.record.PartialChunkBlocks = references.inodeCount, references.partialChunks.finishCount()
 	hook.Pause(hook.BeforeSnapshotCompletion)
 	return c.markComplete(ctx)
+}
+
+func (c *creator) removeLiveIncarnation(incarnation uint64) {
+	c.record.LiveIncarnations = slices.DeleteFunc(c.record.LiveIncarnations, func(id uint64) bool { return id == incarnation })
 }
 
 func (c *creator) storeHolds(ctx context.Context, bitmaps map[uint64]meta.Bitmap) error {

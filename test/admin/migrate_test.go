@@ -17,8 +17,10 @@ import (
 	"github.com/leasefs/leasefs/internal/admin/headless"
 	"github.com/leasefs/leasefs/internal/admin/populate"
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/markrequest"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 	"github.com/leasefs/leasefs/test/faults/proxy"
@@ -35,6 +37,21 @@ func runMigrate(t *testing.T, source, target *testvolume.Volume) harness.Result 
 func requireUnmountable(t *testing.T, v *testvolume.Volume) {
 	_, err := headless.Join(t.Context(), v.Config, v.Device, fence.Config{NodeName: "test"})
 	require.ErrorContains(t, err, "'leasefs migrate'")
+}
+
+func readFormatVersion(t *testing.T, v *testvolume.Volume) uint32 {
+	volume, _, err := meta.ReadVolume(t.Context(), v.Client)
+	require.NoError(t, err)
+	return volume.FormatVersion
+}
+
+func listIncompletePaths(t *testing.T, client *kv.Client) (paths []string) {
+	files, err := admin.ListIncompleteFiles(t.Context(), client)
+	require.NoError(t, err)
+	for _, file := range files {
+		paths = append(paths, file.Paths...)
+	}
+	return paths
 }
 
 // duplicatingBackend applies all earlier writes again before each new one.
@@ -93,6 +110,32 @@ func TestMigrate(t *testing.T) {
 		expected := source.ReadTree()["/"]
 		runMigrate(t, source, target).RequireSuccess(t)
 		require.Equal(t, expected, target.ReadTree()["/"])
+	})
+	runWithVolumes("an older format version", func(t *testing.T, source, target *testvolume.Volume) {
+		volume, _, err := meta.ReadVolume(t.Context(), source.Client)
+		require.NoError(t, err)
+		volume.FormatVersion = 3
+		source.Put(meta.ClassVolume.Key(), volume.Encode())
+		source.Put(meta.ClassOpenWriter.Key(source.GetInode("/small").Number, 1), nil)
+		assert.Contains(t, listIncompletePaths(t, source.Client), "/small")
+		runMigrate(t, source, source).RequireFailure(t, "already has keys")
+		require.EqualValues(t, 3, readFormatVersion(t, source))
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.EqualValues(t, meta.FormatVersion, readFormatVersion(t, target))
+		require.Empty(t, target.List(meta.ClassOpenWriter.Key()))
+		require.Contains(t, listIncompletePaths(t, target.Client), "/small")
+	})
+	runWithVolumes("a mark request after the copy", func(t *testing.T, source, target *testvolume.Volume) {
+		request := markrequest.Request{Inode: source.GetInode("/small").Number, Writer: 1, Kind: meta.Output}
+		storeRequest := sync.OnceFunc(func() { source.Put(request.GetKey(), nil) })
+		err := admin.Migrate(t.Context(), source.Client, target.Client, source.Device, func(phase string, _ int) {
+			if !strings.HasPrefix(phase, "copy") && len(target.List(meta.ClassInode.Key())) > 0 {
+				storeRequest()
+			}
+		})
+		require.ErrorIs(t, err, records.ErrVolumeInUse)
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.Contains(t, listIncompletePaths(t, target.Client), "/small")
 	})
 	runWithVolumes("many files", func(t *testing.T, source, target *testvolume.Volume) {
 		source.Use(func(member *headless.Node) {

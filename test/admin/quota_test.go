@@ -120,20 +120,27 @@ func TestRepairWithoutViolationsCompletesTheUsage(t *testing.T) {
 	require.Equal(t, revision, v.Get(meta.ClassUsageState.Key()).ModRevision, "a complete count must not be repeated")
 }
 
-// A node of format 1 logs no usage, and can mount the volume again after the repair.
-func TestRepairLeavesTheUsageOfFormat1Uncounted(t *testing.T) {
+// A node of format 1 logs no usage and cannot decode a repaired inode, so it can mount the volume only while that is unchanged.
+func TestRepairConvertsFormat1OnlyBeforeItChangesTheVolume(t *testing.T) {
 	t.Parallel()
 	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
 	volume, _, err := meta.ReadVolume(t.Context(), v.Client)
 	require.NoError(t, err)
 	volume.FormatVersion = 1
 	v.Put(meta.ClassVolume.Key(), volume.Encode())
+	v.Delete(meta.ClassUsageState.Key())
+	_, err = fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, readFormatVersion(t, v))
+	require.False(t, v.Get(meta.ClassUsageState.Key()).Exists())
+
 	v.EditInode("/", func(inode *meta.Inode) { inode.Blocks = 7 })
 	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
 	require.NoError(t, err)
 	require.NotEmpty(t, report.Repaired)
 	require.Empty(t, report.Violations)
-	require.False(t, v.Get(meta.ClassUsageState.Key()).Exists())
+	require.EqualValues(t, meta.FormatVersion, readFormatVersion(t, v))
+	require.Less(t, v.Get(meta.ClassVolume.Key()).ModRevision, v.GetInode("/").Revision)
 }
 
 // A node admits writes by the usage, so it must include every preallocation before the volume can be mounted.

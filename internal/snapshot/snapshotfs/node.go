@@ -37,6 +37,8 @@ type volume struct {
 	lifetime context.Context
 	reader   *snapshot.Reader
 	device   chunkio.Disk
+	// markRequests has the meta.ClassMarkRequest keys by inode. The other completeness.MarkKeyClasses limit no read.
+	markRequests map[uint64][]string
 }
 
 // node is an immutable inode.
@@ -52,7 +54,18 @@ type node struct {
 
 // NewServer returns the server for the FUSE connection of descriptor. Requests fail once ctx has ended.
 func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk, descriptor int) (*fuse.Server, error) {
-	root, err := (&volume{ctx, reader, device}).loadNode(ctx, meta.RootInode)
+	v := &volume{lifetime: ctx, reader: reader, device: device, markRequests: map[uint64][]string{}}
+	for pair, err := range reader.Scan(ctx, meta.ClassMarkRequest.GetSpan()) {
+		if errors.Is(err, meta.ErrCorrupt) { // The intact files of a damaged snapshot must stay readable.
+			slog.Warn("cannot read the pending marks of the snapshot", "error", err)
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		number := meta.GetKeyNumber(pair.Key, 0)
+		v.markRequests[number] = append(v.markRequests[number], pair.Key)
+	}
+	root, err := v.loadNode(ctx, meta.RootInode)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +103,7 @@ func (v *volume) loadNode(ctx context.Context, number uint64) (*node, error) {
 	if record == nil {
 		return nil, errors.Join(fmt.Errorf("the snapshot has no valid record of inode %d", number), err)
 	}
-	completeness.MarkRevokedWriters(record, &meta.Volume{}, func(id uint64) bool { return !slices.Contains(v.reader.Record.LiveIncarnations, id) })
+	completeness.ApplyStoredMarks(record, &meta.Volume{}, v.markRequests[number], func(id uint64) bool { return !slices.Contains(v.reader.Record.LiveIncarnations, id) })
 	n := &node{volume: v, record: record, size: record.Size}
 	if record.IsDirectory() {
 		// One damaged segment has the times of many directories, whose files may be intact.

@@ -138,6 +138,9 @@ var corruptions = []corruption{
 		})
 	}, kind: fsck.KindEntryMismatch, path: "/linked"},
 	{name: "second entry of a file", apply: addLink("/small"), kind: fsck.KindEntryMismatch, path: "/small"},
+	{name: "number in an entry", apply: func(v *volume) {
+		v.Apply(func(operation *kv.Operation) { meta.PutLink(operation, meta.RootInode, "medium", v.GetInode("/small")) })
+	}, kind: fsck.KindUnreachable},
 	{name: "second entry of a directory", apply: addLink("/outer"), kind: fsck.KindEntryMismatch, path: "/outer"},
 	{name: "entry of the root", apply: addLink("/"), kind: fsck.KindEntryMismatch, path: "/"},
 	{name: "link count too low", apply: addLink("/linked"), kind: fsck.KindLinkCount, path: "/vacant/extra"},
@@ -145,6 +148,8 @@ var corruptions = []corruption{
 	{name: "link count of a named file", apply: editInode("/small", func(i *meta.Inode) { i.Links = 0 }), kind: fsck.KindLinkCount, path: "/small"},
 	{name: "file type", apply: editInode("/small", func(i *meta.Inode) { i.Mode &= 0o777 }), kind: fsck.KindInvalidInode, path: "/small"},
 	{name: "extents of a fifo", apply: editInode("/small", func(i *meta.Inode) { i.Mode = syscall.S_IFIFO }), kind: fsck.KindInvalidInode, path: "/small", changed: []string{"/small"}},
+	{name: "symbolic link type of a file", apply: editInodeOnly("/sparse", func(i *meta.Inode) { i.Mode |= syscall.S_IFLNK }), kind: fsck.KindInvalidInode, path: "/sparse"},
+	{name: "directory type of a file", apply: editInodeOnly("/medium", func(i *meta.Inode) { i.Mode = syscall.S_IFDIR | 0o644 }), kind: fsck.KindInvalidInode, path: "/medium"},
 	{name: "writer of a symbolic link", kind: fsck.KindInvalidInode, path: "/symlink", apply: editInode("/symlink", func(i *meta.Inode) {
 		i.UnfinishedWriters = []meta.UnfinishedWriter{{Incarnation: 1, Kind: meta.Output}}
 	})},

@@ -1,6 +1,7 @@
 package fsck_test
 
 import (
+	"bytes"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -20,6 +21,7 @@ func TestRepairIsolatesAFileThatLostExtents(t *testing.T) {
 	for _, c := range []corruption{
 		{name: "corrupt extent block", apply: corruptKeyOf(meta.ClassExtentBlock, "/sparse", 1), path: "/sparse"},
 		{name: "missing extent block", apply: deleteKeyOf(meta.ClassExtentBlock, "/sparse", 3), path: "/sparse"},
+		{name: "missing inode and entry", apply: deleteFile("/sparse"), path: "/sparse"},
 		{name: "corrupt append", apply: corruptFirstKey(meta.ClassAppend), path: "/appended"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -34,6 +36,32 @@ func TestRepairIsolatesAFileThatLostExtents(t *testing.T) {
 			require.Equal(t, meta.ConfirmedLoss, inode.LostWrites.State)
 		})
 	}
+}
+
+func TestRepairOfAnEntryKeepsThePreallocation(t *testing.T) {
+	t.Parallel()
+	v := testvolume.CreateSample(t, testvolume.StartStore(t, ""))
+	expected := meta.Preallocation{Ranges: meta.BlockRanges{{Start: 0, End: 16}}, UnwrittenBlocks: 16}
+	v.EditInode("/empty", func(inode *meta.Inode) { inode.Preallocation = expected })
+	deleteEntries("/empty")(v)
+	require.Empty(t, repairVolume(t, v).Violations)
+	require.Equal(t, expected, v.GetInode("/empty").Preallocation)
+}
+
+func TestRepairSavesALargeRecordInReadableAttributes(t *testing.T) {
+	t.Parallel()
+	v := testvolume.CreateSample(t, testvolume.StartStore(t, ""))
+	key, value := v.GetEntryKey("/small"), bytes.Repeat(garbage, 40_000)
+	v.Put(key, value)
+	require.Empty(t, repairVolume(t, v).Violations)
+	var saved map[string]string
+	for _, file := range v.ReadTree() {
+		if file.Xattrs[fsck.KeyXattr] == key {
+			saved = file.Xattrs
+		}
+	}
+	require.Equal(t, 64<<10, len(saved[fsck.ValueXattr]))
+	require.True(t, string(value) == saved[fsck.ValueXattr]+saved[fsck.ValueXattr+".1"])
 }
 
 func TestScrubFindsDamageBehindAChunkThatKeepsChanging(t *testing.T) {

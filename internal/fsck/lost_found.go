@@ -12,9 +12,13 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-const lostAndFoundName = "lost+found"
+const (
+	lostAndFoundName = "lost+found"
+	// maxXattrValueBytes is the kernel's XATTR_SIZE_MAX.
+	maxXattrValueBytes = 64 << 10
+)
 
-// The extended attributes of a file in lost+found that holds a record.
+// The extended attributes of a file in lost+found that holds a record. A long value continues in ValueXattr + ".1" and so on.
 const (
 	KeyXattr   = "user.leasefs.key"
 	ValueXattr = "user.leasefs.value"
@@ -82,7 +86,14 @@ func (r *repairer) nameInLostAndFound(ctx context.Context, inode *meta.Inode, pr
 // saveRecord commits operation together with an empty file in lost+found that holds pair.
 func (r *repairer) saveRecord(ctx context.Context, operation *kv.Operation, pair kv.Pair) error {
 	inode := r.allocateInode(syscall.S_IFREG)
-	inode.Xattrs = []meta.Xattr{{Name: KeyXattr, Value: pair.Key}, {Name: ValueXattr, Value: string(pair.Value)}}
+	inode.Xattrs = []meta.Xattr{{Name: KeyXattr, Value: pair.Key}}
+	for start := 0; start == 0 || start < len(pair.Value); start += maxXattrValueBytes {
+		name := ValueXattr
+		if start > 0 {
+			name = fmt.Sprintf("%s.%d", ValueXattr, start/maxXattrValueBytes)
+		}
+		inode.SetXattr(name, string(pair.Value[start:min(start+maxXattrValueBytes, len(pair.Value))]))
+	}
 	if err := r.nameInLostAndFound(ctx, inode, "record"); err != nil {
 		return err
 	}

@@ -60,7 +60,9 @@ func (r *repairer) repairStrayKeys(ctx context.Context, violations []Violation) 
 			operation.Delete(violation.Key)
 		} else if !isCreated[violation.Inode] {
 			isCreated[violation.Inode] = true
-			meta.PutInode(&operation, newPrivateInode(violation.Inode, syscall.S_IFREG))
+			inode := newPrivateInode(violation.Inode, syscall.S_IFREG)
+			completeness.AddLoss(inode, meta.ConfirmedLoss, meta.Update, 0) // The lost record had the size and the first extent block.
+			meta.PutInode(&operation, inode)
 		} else {
 			continue
 		}
@@ -72,16 +74,19 @@ func (r *repairer) repairStrayKeys(ctx context.Context, violations []Violation) 
 }
 
 func (r *repairer) repairInodes(ctx context.Context, violations []Violation) error {
-	isSelected, isInCycle := map[uint64]bool{}, map[uint64]bool{}
+	isSelected, kinds := map[uint64]bool{}, map[uint64][]Kind{}
 	for _, violation := range violations {
 		isSelected[violation.Inode] = true
-		isInCycle[violation.Inode] = isInCycle[violation.Inode] || violation.Kind == KindCycle
+		kinds[violation.Inode] = append(kinds[violation.Inode], violation.Kind)
 	}
 	entryKeys, err := records.FindEntryKeys(ctx, r.client, isSelected)
-	for _, violation := range violations {
-		if number := violation.Inode; err == nil && isSelected[number] {
-			isSelected[number] = false
-			err = r.repairInode(ctx, number, entryKeys[number], isInCycle[number], false)
+	// Inodes without an entry come last, because the removal of a wrong entry can free the name that one of them records.
+	for _, hasEntries := range []bool{true, false} {
+		for _, violation := range violations {
+			if number := violation.Inode; err == nil && isSelected[number] && hasEntries == (len(entryKeys[number]) > 0) {
+				isSelected[number] = false
+				err = r.repairInode(ctx, number, entryKeys[number], kinds[number], false)
+			}
 		}
 	}
 	return err
@@ -92,16 +97,16 @@ func (r *repairer) isolateFile(ctx context.Context, number uint64) error {
 	entryKeys, err := records.FindEntryKeys(ctx, r.client, map[uint64]bool{number: true})
 	if err != nil {
 		return err
-	} else if err := r.repairInode(ctx, number, entryKeys[number], false, true); !errors.Is(err, meta.ErrCorrupt) {
+	} else if err := r.repairInode(ctx, number, entryKeys[number], nil, true); !errors.Is(err, meta.ErrCorrupt) {
 		return err
 	}
 	return nil
 }
 
-// repairInode derives the fields of an inode from the keys around it. entryKeys lead to the inode.
+// repairInode derives the fields of an inode from the keys around it. entryKeys lead to the inode, and kinds are its violations.
 //
 // A file that lacks data would read as zeros there, so it is marked and loses its names.
-func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []string, isInCycle, lacksData bool) error {
+func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []string, kinds []Kind, lacksData bool) error {
 	file, err := records.ReadFile(ctx, r.client, number)
 	if err != nil {
 		return err
@@ -118,12 +123,14 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 		}
 		isOrphan = !isUnlisted
 	}
-	if !slices.Contains(fileTypes, inode.GetType()) && (!inode.IsReclaimed() || !isOrphan) {
+	if (!slices.Contains(fileTypes, inode.GetType()) || hasOnlyRegularContent(inode, file)) && (!inode.IsReclaimed() || !isOrphan) {
 		inode.Mode = syscall.S_IFREG | inode.Mode&0o777
 	}
 	var operation kv.Operation
-	if inode.Preallocation = (meta.Preallocation{}); file.FirstSpilledRange.Exists() {
-		operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
+	if slices.Contains(kinds, KindBlockCount) || inode.GetType() != syscall.S_IFREG { // That kind includes every damage of a preallocation.
+		if inode.Preallocation = (meta.Preallocation{}); file.FirstSpilledRange.Exists() {
+			operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
+		}
 	}
 	if inode.GetType() == syscall.S_IFREG || inode.IsReclaimed() {
 		var lacksExtentBlock bool
@@ -143,10 +150,16 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 	if isOrphan {
 		inode.Parent, inode.Name = 0, ""
 		operation.Put(meta.ClassOrphan.Key(number), meta.EncodeNumber(r.incarnation))
-	} else if err := r.repairNames(ctx, inode, entryKeys, isInCycle || lacksData); err != nil {
+	} else if err := r.repairNames(ctx, inode, entryKeys, slices.Contains(kinds, KindCycle) || lacksData); err != nil {
 		return err
 	}
 	return r.commitInode(ctx, &operation, inode)
+}
+
+// hasOnlyRegularContent reports whether inode has the extents of a regular file and nothing of another type, whatever its mode says.
+func hasOnlyRegularContent(inode *meta.Inode, file *records.File) bool {
+	hasExtents := len(inode.FirstExtentBlock) > 0 || inode.ExtentBlockLimit > 1 || len(file.Appends) > 0
+	return hasExtents && inode.GetType() != syscall.S_IFREG && inode.Target == "" && !file.DirectoryTime.Exists() && inode.Number != meta.RootInode
 }
 
 // repairExtents raises the size to cover all stored data, unless an orphan key shows that the data
@@ -219,13 +232,14 @@ func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, i
 // repairNames makes the inode's Links, Parent and Name agree with its entries.
 func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys []string, losesNames bool) error {
 	slices.Sort(entryKeys)
-	if index := slices.Index(entryKeys, meta.EntryKey(inode.Parent, inode.Name)); index > 0 {
-		entryKeys[0], entryKeys[index] = entryKeys[index], entryKeys[0]
+	recordedIndex := slices.Index(entryKeys, meta.EntryKey(inode.Parent, inode.Name))
+	if recordedIndex > 0 {
+		entryKeys[0], entryKeys[recordedIndex] = entryKeys[recordedIndex], entryKeys[0]
 	}
 	keptCount := len(entryKeys)
 	if inode.Number == meta.RootInode || losesNames {
 		keptCount = 0
-	} else if inode.IsDirectory() {
+	} else if inode.IsDirectory() || (recordedIndex >= 0 && inode.Links == 1) { // Another entry may be that of another file, with a wrong number.
 		keptCount = min(keptCount, 1)
 	}
 	for _, key := range entryKeys[keptCount:] {

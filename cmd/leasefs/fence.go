@@ -57,6 +57,10 @@ func newFenceCommand() *cobra.Command {
 				if _, err := volume.Load(ctx, client, device); err != nil {
 					return err
 				}
+				// A member of the old replicas can have the fence identity of a running node. An unreadable disk must not prevent a fence.
+				if err := membership.CheckNotSuperseded(ctx, client, device); errors.Is(err, meta.ErrStoreRestored) {
+					return err
+				}
 				config.Fence = method
 				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0], false)
 			})

@@ -29,7 +29,7 @@ func newLostWritesCommand() *cobra.Command {
 	}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error {
 			// The list is printed also if it may be incomplete.
 			fenceErr := membership.WaitForFences(command.Context(), client)
 			files, err := admin.ListIncompleteFiles(command.Context(), client)

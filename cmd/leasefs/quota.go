@@ -60,7 +60,7 @@ func newQuotaSetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error {
 			return quota.SetLimits(command.Context(), client, account, func(limits *meta.Limits) {
 				if flags.Changed("bytes") {
 					limits.Bytes = requested.Bytes
@@ -100,7 +100,7 @@ func newQuotaListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the usage and limits of all users and groups, largest first", Args: cobra.NoArgs}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error {
 			report, err := quota.ReadReport(command.Context(), client)
 			if err != nil {
 				return err

@@ -44,7 +44,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return target.runWithStore(ctx, func(client *kv.Client) error {
+		return runWithCurrentStore(ctx, volume, func(client *kv.Client) error {
 			record, err := snapshot.Create(ctx, client, arguments[0], func(reportStart func() error) (snapshot.Image, error) {
 				return storeimage.Download(ctx, target.getStoreConfig(), reportStart)
 			})
@@ -63,7 +63,7 @@ func newSnapshotListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the snapshots, oldest first", Args: cobra.NoArgs}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error {
 			records, err := snapshot.List(command.Context(), client)
 			if err != nil {
 				return err
@@ -95,7 +95,7 @@ func newSnapshotDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME", Short: "Delete a snapshot, and free the space that only it holds", Args: cobra.ExactArgs(1)}
 	volume := addVolumeFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error { return snapshot.Delete(command.Context(), client, arguments[0]) })
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error { return snapshot.Delete(command.Context(), client, arguments[0]) })
 	}
 	return command
 }
@@ -106,7 +106,7 @@ func newSnapshotPruneCommand() *cobra.Command {
 	keptCount := command.Flags().Uint16("keep", 0, "`number` of those snapshots to keep")
 	markFlagsRequired(command, "keep")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+		return runWithCurrentStore(command.Context(), volume, func(client *kv.Client) error {
 			names, err := snapshot.Prune(command.Context(), client, arguments[0], int(*keptCount))
 			if len(names) > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Deleted %s.\n", strings.Join(names, ", "))

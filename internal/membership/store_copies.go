@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -93,4 +94,19 @@ func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume,
 	}
 	generation, err = writeStamps(func(blocks []byte, offset int64) error { return writer.Write(offset, [][]byte{blocks}) })
 	return generation, errors.Join(err, writer.Close())
+}
+
+// CheckNotSuperseded returns ErrStoreRestored if the disk belongs to another copy of the store since a recovery. Unlike
+// CheckNotRestored it passes a store that records its restore, whose snapshots an operator lists before the recovery.
+func CheckNotSuperseded(ctx context.Context, client *kv.Client, device DiskReader) error {
+	state, _, err := meta.ReadVolumeState(ctx, client)
+	if err != nil || state.CheckRecovered() != nil {
+		return err
+	}
+	recoveryID, exists, err := readRecoveryID(ctx, device, state.Volume)
+	if err != nil || !exists || recoveryID == state.Volume.RecoveryID {
+		return err
+	}
+	return fmt.Errorf("%w: it has recovery ID %q, but the disk has %q; use the endpoints of the recovered store, or repeat an interrupted recovery",
+		ErrStoreRestored, state.Volume.RecoveryID, recoveryID)
 }

@@ -29,6 +29,12 @@ func TestRecoverySupersedesTheOriginalStore(t *testing.T) {
 			require.NoError(t, os.RemoveAll(dataDirectory))
 			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(original)))
 			cluster.Run("up", "--detach").RequireFailure(t, "leasefs recover")
+			for _, refused := range []string{
+				"snapshot create outdated", "snapshot delete saved", "snapshot prune saved --keep 0", "snapshot list",
+				"quota set --user 1 --inodes 1", "quota list", "lost-writes", "fence node0",
+			} {
+				cluster.Run(strings.Fields(refused)...).RequireFailure(t, "recovery ID")
+			}
 		})
 	}
 }

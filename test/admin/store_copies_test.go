@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 func TestRecoverySupersedesTheOriginalStore(t *testing.T) {
@@ -35,6 +38,11 @@ func TestRecoverySupersedesTheOriginalStore(t *testing.T) {
 			} {
 				cluster.Run(strings.Fields(refused)...).RequireFailure(t, "recovery ID")
 			}
+			var violation error
+			if harness.Run(t, "snapshot", "create", "outdated", "--endpoints", cluster.GetState().Endpoints[0]).ExitCode == 0 {
+				violation = errors.New("a command without the disk has changed the old replicas")
+			}
+			knownbug.ExpectViolation(t, "W200", "without the disk", violation)
 		})
 	}
 }

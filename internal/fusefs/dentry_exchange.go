@@ -24,7 +24,7 @@ import (
 // its RENAME succeeds without a commit.
 //
 // The thread waits for the kernel's locks uninterruptibly, so it can outlast its caller. It is therefore registered until it has
-// updated nodeid.Directories, and there is at most one.
+// updated nodeid.Directories, and each directory is in at most one.
 
 // exchangedDentry is one side of a dentryExchange.
 type exchangedDentry struct {
@@ -53,18 +53,26 @@ type dentryExchange struct {
 	finished chan struct{}
 }
 
+func (e *dentryExchange) hasDirectory(inode uint64) bool {
+	return e.sides[0].inode == inode || e.sides[1].inode == inode
+}
+
 // findExchange returns the exchange whose renameat2 is the present call of thread, or nil.
 func (o *operations) findExchange(thread uint32) *dentryExchange {
-	if running := o.runningExchange.Load(); running != nil && thread != 0 && running.renamingThread.Load() == thread {
-		return running
+	for _, running := range o.followers.listExchanges() {
+		if thread != 0 && running.renamingThread.Load() == thread {
+			return running
+		}
 	}
 	return nil
 }
 
 // waitForExchange must precede the decision that directory needs no move. A running exchange may have checked its name before a later rename.
 func (o *operations) waitForExchange(ctx context.Context, directory uint64) error {
-	if running := o.runningExchange.Load(); running != nil && (running.sides[0].inode == directory || running.sides[1].inode == directory) {
-		return waitForChannel(ctx, running.finished)
+	for _, running := range o.followers.listExchanges() {
+		if running.hasDirectory(directory) {
+			return waitForChannel(ctx, running.finished)
+		}
 	}
 	return nil
 }
@@ -72,23 +80,23 @@ func (o *operations) waitForExchange(ctx context.Context, directory uint64) erro
 // mayBlockExchange reports whether an exchange is stalled, and thread may hold a lock that it needs. After ESTALE the kernel releases
 // that lock, and repeats the call once.
 func (o *operations) mayBlockExchange(ctx context.Context, thread uint32) bool {
-	running := o.runningExchange.Load()
-	if running == nil || wait.GetMonotonicTime()-running.startTime < moveLookupTimeout || o.server.retryingThreads.Get(thread) != nil {
+	running := o.followers.listExchanges() // The first is the oldest.
+	if len(running) == 0 || wait.GetMonotonicTime()-running[0].startTime < moveLookupTimeout || o.server.retryingThreads.Get(thread) != nil {
 		return false
 	}
 	call, isKnown := o.server.proc.ReadCall(ctx, thread)
 	return !isKnown || call.ChangesInode()
 }
 
-// exchangeDentries fails with an error for which isBusyLookup is true if a later attempt can succeed. It requires followingRename.
+// exchangeDentries fails with an error for which isBusyLookup is true if a later attempt can succeed.
 func (o *operations) exchangeDentries(ctx context.Context, swap *dentryExchange) error {
 	swap.startTime, swap.finished = wait.GetMonotonicTime(), make(chan struct{})
-	if !o.runningExchange.CompareAndSwap(nil, swap) {
+	if !o.followers.tryAddExchange(swap) {
 		return unix.ESTALE
 	}
 	go func() {
 		defer close(swap.finished)
-		defer o.runningExchange.Store(nil)
+		defer o.followers.removeExchange(swap)
 		eventloop.ReserveProcessors()
 		defer eventloop.ReleaseProcessors()
 		swap.err = o.runWithUncoveredRoot(func(root string) (err error) {

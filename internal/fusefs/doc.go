@@ -15,7 +15,7 @@
 //     open files is.
 //  6. Every other mutex of this package, except the three below. Each is a leaf: no other lock is taken under it, and no request is awaited.
 //
-// Three mutexes are held across calls on this process's own mount, whose requests start again at 1. operations.followingRename precedes
+// Three mutexes are held across calls on this process's own mount, whose requests start again at 1. runningFollowers.turn precedes
 // Server.suspensionStep, and no request waits for either. A request takes mappedFile.checking after 1, so its holder waits for the
 // replies to other requests only with a timeout.
 //

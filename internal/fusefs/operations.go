@@ -19,7 +19,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const preferredIOBytes = 128 << 10
@@ -45,12 +44,10 @@ type operations struct {
 	descriptorProbes descriptorProbes
 	// ownerBroadcastCount counts the calls of MayHaveOldOwner.
 	ownerBroadcastCount atomic.Uint64
-	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.
-	followingRename wait.Mutex
-	runningExchange atomic.Pointer[dentryExchange]
-	renamePause     renamePause
-	moveLog         moveLog
-	dentryRepairs   dentryRepairs
+	followers           runningFollowers
+	renamePause         renamePause
+	moveLog             moveLog
+	dentryRepairs       dentryRepairs
 	// unreachableNodes has the node ids of the directories whose dentries have recently failed to move.
 	unreachableNodes sparse.Map[uint64, *uint64]
 	// isDeniedHandles means that this process may not open a file handle.

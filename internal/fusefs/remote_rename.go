@@ -163,14 +163,12 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 		}
 	}
 	o.server.drainCalls(drainTime, parents...)
-	if err := o.followingRename.Lock(ctx); err != nil {
-		return err
-	}
-	defer o.followingRename.Unlock()
-	return o.runWithUncoveredRoot(func(root string) error {
-		follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}, isRepeated: isRepeated}
-		defer follower.releasePaths()
-		return follower.followDirectory(ctx, ancestors, node, &attributes)
+	return o.followers.runAttempt(ctx, func() error {
+		return o.runWithUncoveredRoot(func(root string) error {
+			follower := renameFollower{operations: o, root: root, movingNodes: map[uint64]bool{}, isRepeated: isRepeated}
+			defer follower.releasePaths()
+			return follower.followDirectory(ctx, ancestors, node, &attributes)
+		})
 	})
 }
 

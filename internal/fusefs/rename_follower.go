@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The lookup of a directory's new name would invalidate the dentry of another moved directory that still has that name, and detach
@@ -25,13 +26,13 @@ func isCyclicMove(err error) bool {
 	return errors.Is(err, errCyclicMove) || errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EINVAL)
 }
 
-// renameFollower is one attempt to move a dentry, and those on which that depends. It requires followingRename.
+// renameFollower is one attempt to move a dentry, and those on which that depends. It runs in runningFollowers.runAttempt.
 type renameFollower struct {
 	*operations
 	root string
 	// movingNodes has the occupants whose moves wait for the present one.
 	movingNodes map[uint64]bool
-	// hasMetLocalRename means that an occupant has the name of a recent rename through this mount. The kernel applies that only
+	// hasMetLocalRename means that an occupant has the name of a running rename through this mount. The kernel applies that only
 	// after the reply, and other nodes do not wait for that. So a cycle can end without a move.
 	hasMetLocalRename bool
 	// isRepeated means that several attempts have failed while no name has changed.
@@ -169,8 +170,8 @@ func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPa
 			return unix.ESTALE
 		case isBusyLookup(err), errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST), errors.Is(err, unix.ENOMEM), ctx.Err() != nil:
 			return err // The next attempt reads the names again.
-		case !f.isRepeated && (errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EINVAL)):
-			return err // An overlapping rename can have made one directory the ancestor of the other.
+		case !f.isRepeated && isCyclicMove(err):
+			return err // The names can be from before and after an overlapping rename.
 		}
 		// The kernel refuses the exchange, or it has missed several renames of one directory. The occupant's own broadcast replaces this name.
 		if err := f.lookUpForMove(ctx, &dentryMove{node: occupant, inode: inode}, parentPath, getSubstituteName(occupant)); err != nil && !errors.Is(err, unix.ENOENT) {
@@ -183,7 +184,9 @@ func (f *renameFollower) followComponent(ctx context.Context, parentPath mountPa
 // moveOccupant gives occupant, which is in parentPath, its stored name. If node has that, the two are exchanged.
 func (f *renameFollower) moveOccupant(ctx context.Context, parentPath mountPath, occupant *exchangedDentry, node uint64, directory *vfs.Attributes) error {
 	attributes, err := f.fs.GetNeededAttributes(ctx, occupant.inode, func() bool { return false })
-	f.hasMetLocalRename = f.hasMetLocalRename || f.server.localRenames.Get(occupant.entry) != nil
+	if r := f.server.localRenames.Get(occupant.entry); r != nil && !wait.IsClosed(r.finished) {
+		f.hasMetLocalRename = true
+	}
 	if err != nil || !f.needsMove(occupant.node, &attributes) {
 		return unix.ESTALE // The state has changed since findStaleOccupant.
 	} else if f.movingNodes[occupant.node] {

@@ -60,12 +60,13 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	// Only this process could answer the lookups that move a dentry.
-	if err := s.operations.followingRename.Lock(ctx); err != nil {
+	resumeFollowers, err := s.operations.followers.suspend(ctx)
+	if err != nil {
 		return fmt.Errorf("follow another node's rename: %w", err)
 	}
 	defer func() {
 		if err != nil {
-			s.operations.followingRename.Unlock()
+			resumeFollowers()
 		}
 	}()
 	s.pathCalls.SetSuspended(true)
@@ -73,7 +74,7 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 	isIdle := func() bool {
 		s.device.CancelLockWaits()
 		return s.device.IsIdle() && s.pathCalls.IsIdle() && !fs.HasIncompleteWrite() && !calltrace.HasStoppedCalls() &&
-			s.operations.runningExchange.Load() == nil // The successor would commit its RENAME.
+			len(s.operations.followers.listExchanges()) == 0 // The successor would commit its RENAME.
 	}
 	if err := waitForIdleness(ctx, isIdle); err != nil {
 		return err

@@ -15,3 +15,6 @@ The tester's guess was that the names had changed during the attempt. Reading th
 Before the last two fixes, 5 of 12 runs of up to 150 s failed. After them, three runs of 200 s passed, with 1,425 rounds and a longest call of 3.9 s on four shared cores.
 One of those rounds still had a substitute name: the kernel had a directory far below another that was now its child, and each needed the other's move first.
 The history was probably that a directory between the two had left and returned.
+
+The tester's script, with renames only, still shows one in about 1 of 200 rounds. Such a cycle also stalled for 5 s if the occupant's name had been in a local rename during that time.
+Only a running one now counts, and a cycle must last for four attempts.

@@ -97,3 +97,37 @@ func TestRenameEndsTheLeaseOfASilentSender(t *testing.T) {
 	require.True(t, hasReturned, "the rename waits for the grace period of the sender")
 	_ = first.wait() // The fence can fail it.
 }
+
+// A mkdir holds the kernel's lock of the parent that the node needs to repeat an exchange.
+func TestStalledMoveOfADentryBlocksNoOtherRename(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b, slowName := c.nodes[0], c.nodes[1], newFileName()
+	for _, name := range []string{"locked/first", "locked/second", "free/first", "free/second"} {
+		testfs.OpenFile(t, testfs.MakeDirectory(t, a.getPath(name)), unix.O_PATH)
+	}
+	exchangeChildren := func(parent string) error {
+		return unix.Renameat2(unix.AT_FDCWD, b.getPath(parent, "first"), unix.AT_FDCWD, b.getPath(parent, "second"), unix.RENAME_EXCHANGE)
+	}
+	var isSent atomic.Bool
+	allowed, allowCommit := context.WithCancel(t.Context())
+	defer allowCommit()
+	defer interceptName(a, slowName, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
+		isSent.Store(true)
+		<-allowed.Done()
+		return send(ctx)
+	})()
+	mkdir := startCall(func() error { return unix.Mkdir(a.getPath("locked", slowName), 0o755) })
+	require.NoError(t, waitUntil("the commit of the mkdir", waitTimeout, isSent.Load))
+	stalled := startCall(func() error { return exchangeChildren("locked") })
+	require.False(t, stalled.hasReturned(time.Second), "the exchange has not waited for the lock")
+	others := startCall(func() error {
+		return errors.Join(exchangeChildren("free"), unix.Rename(b.getPath("free/first"), b.getPath("free/third")))
+	})
+	require.True(t, others.hasReturned(20*time.Second), "renames in another directory wait for the stalled exchange")
+	require.False(t, stalled.hasReturned(time.Millisecond), "the exchange has not waited for the lock")
+	allowCommit()
+	require.NoError(t, errors.Join(mkdir.wait(), stalled.wait(), others.wait()))
+}

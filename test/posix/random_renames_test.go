@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -103,7 +104,7 @@ func (w *renameWorker) runRound() error {
 func TestRandomRenamesNeverStall(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	mounts := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1}).ListMounts()
+	mounts := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, Env: []string{"LEASEFS_FENCE_GRACE=" + membership.DefaultGrace.String()}}).ListMounts()
 	testfs.RunScript(t, mounts[0], `for index in $(seq "$1"); do mkdir $index; touch $index/data; cp /bin/true $index/program; done`, fmt.Sprint(movedDirectoryCount))
 	var workers []*renameWorker
 	for _, mount := range mounts {

@@ -197,6 +197,7 @@ func (s *Server) importHandles(state *State) error {
 			Handle: o.fs.ImportHandle(exported.Handle, exported.IsExecuting),
 			state:  s.state.Add(index, exported.Handle.Inode, exported.Handle.Options.IsWritable, exported.Handle.Options.PID),
 		}
+		file.state.NoteRead() // The predecessor does not say.
 		file.descriptors.Import(exported.DescriptorHolders, s.device.Number, exported.Handle.Inode)
 		file.hasRequestedLock.Store(exported.HasRequestedLock)
 		file.isMapped.Store(exported.IsMapped)

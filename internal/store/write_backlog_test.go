@@ -19,6 +19,8 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 )
 
+const minRejectionCount, maxRoundCount = 20000, 12
+
 // backlogLoad puts distinct keys, and records which of them the store has acknowledged or rejected.
 type backlogLoad struct {
 	isStopped      atomic.Bool
@@ -48,44 +50,58 @@ func (load *backlogLoad) putUntilStopped(t *testing.T, client *frame.Client, key
 	}
 }
 
+// fillBacklog stalls the followers' disks until the leader has rejected minRejectionCount writes, or has stepped down.
+func (load *backlogLoad) fillBacklog(t *testing.T, cluster *testCluster, prefix string) {
+	const clientCount, largePutCount, smallPutCount = 8, 1400, 400
+	cluster.waitUntilHealthy()
+	leader, followers := cluster.findRoles()
+	initial, err := leader.getStatus()
+	require.NoError(t, err)
+	clients := make([]*frame.Client, clientCount)
+	for index := range clients {
+		clients[index] = frame.NewClient(leader.clientAddress, nil)
+		defer clients[index].Close()
+	}
+	load.isStopped.Store(false)
+	defer load.workers.Wait()
+	for _, follower := range followers {
+		controlFileSystem(t, follower.directory, freezeRequest, 0)
+		defer controlFileSystem(t, follower.directory, thawRequest, 0)
+	}
+	defer load.isStopped.Store(true)
+	for index := range largePutCount + smallPutCount {
+		valueBytes := 100
+		if index < largePutCount {
+			valueBytes = 50 << 10
+			time.Sleep(2 * time.Millisecond) // A burst would delay the heartbeats.
+		}
+		load.workers.Go(func() {
+			load.putUntilStopped(t, clients[index%clientCount], fmt.Sprint(prefix, index, "."), valueBytes)
+		})
+	}
+	harness.WaitUntil(t, "the leader has rejected many writes, or has stepped down", func() bool {
+		status, err := leader.getStatus()
+		return load.rejectionCount.Load() >= minRejectionCount || (err == nil && (status.Leader != status.Header.MemberId || status.RaftTerm != initial.RaftTerm))
+	})
+}
+
 // The leader applies a write from the request that it has parsed, and the followers from the log. So they diverge if a
 // rejection releases the memory of another write that is still running.
 func TestReplicasStayEqualWhileAFullBacklogRejectsWrites(t *testing.T) {
 	t.Parallel()
-	const clientCount, largePutCount, smallPutCount, minRejectionCount = 8, 1400, 400, 20000
 	cluster := newCluster(t, 3)
 	for _, replica := range cluster.replicas {
 		mount, _ := mountLoopDisk(t)
 		replica.directory = filepath.Join(mount, "data")
 	}
 	cluster.startAll()
-	leader, followers := cluster.findRoles()
-	clients := make([]*frame.Client, clientCount)
-	for index := range clients {
-		clients[index] = frame.NewClient(leader.clientAddress, nil)
-		t.Cleanup(clients[index].Close)
-	}
 	load := &backlogLoad{isStored: map[string]bool{}}
-	startPuts := func(prefix string, count, valueBytes int) {
-		for index := range count {
-			load.workers.Go(func() {
-				load.putUntilStopped(t, clients[index%clientCount], fmt.Sprint(prefix, index, "."), valueBytes)
-			})
-		}
+	for round := 0; load.rejectionCount.Load() < minRejectionCount; round++ { // On busy cores, the leader can lose its role first.
+		require.Less(t, round, maxRoundCount, "the leader has rejected %d writes", load.rejectionCount.Load())
+		load.fillBacklog(t, cluster, fmt.Sprint(round, "/"))
 	}
-	func() {
-		for _, follower := range followers {
-			controlFileSystem(t, follower.directory, freezeRequest, 0)
-			defer controlFileSystem(t, follower.directory, thawRequest, 0)
-		}
-		defer load.isStopped.Store(true)
-		startPuts("large", largePutCount, 50<<10)
-		harness.WaitUntil(t, "the backlog is full", func() bool { return load.rejectionCount.Load() > 0 })
-		startPuts("small", smallPutCount, 100)
-		harness.WaitUntil(t, "the leader has rejected many writes", func() bool { return load.rejectionCount.Load() >= minRejectionCount })
-	}()
-	load.workers.Wait()
 	cluster.waitUntilHealthy()
+	leader, followers := cluster.findRoles()
 	leader.putKey(t, "end", "")
 
 	var leaderRevisions map[string]int64

@@ -17,7 +17,7 @@ The same programs accept the saved header of a marked output (pipelines 4), and 
 | **`SIGBUS` with the error** | Chosen. A mapping fails the same way, and a program can ignore it like `SIGPIPE` |
 
 The signal goes to a `read` or `readv` above offset 0 of a read-only descriptor, unless the node knows that offset as the end of a finished file. After a crash or stop the watchdog sends it,
-and therefore now stays until the last read-only descriptor of its mount is closed too.
+and therefore now stays until each read-only descriptor that has been read is closed too. At first it stayed for all descriptors, which failed `TestFinishedDescriptorOfAKilledNodeMarksItsFile`.
 
 | Job, with the fault at 50 MiB | 0.6.0 | Now, after a fence and after a crash |
 |---|---|---|

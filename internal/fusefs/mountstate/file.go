@@ -12,12 +12,19 @@ import (
 
 const maxRequesterCount = 9
 
+// The values of slot.access.
+const (
+	unreadAccess = iota
+	writableAccess
+	startedReadAccess
+)
+
 // slot is the shared form of a File. Its inode is 0 while the handle is free.
 type slot struct {
 	inode, serial         atomic.Uint64
 	lockedAt              atomic.Int64
 	isDescriptionTheOwner atomic.Bool
-	isWritable            atomic.Bool
+	access                atomic.Uint32
 	exposure              atomic.Uint32
 	opener                atomic.Uint32
 	sizeReplies           atomic.Uint64
@@ -31,6 +38,8 @@ type slot struct {
 type File struct {
 	Handle, Inode uint64
 	IsWritable    bool
+	// HasStartedReading means that the file is read-only, and that a program may have read a part of it.
+	HasStartedReading bool
 	// Opener is the thread that has opened the file, or 0. It is only a hint for a search of its descriptors.
 	Opener uint32
 	// IsDescriptionTheOwner means that each process which shares the description holds its locks, as for flock and OFD locks. It
@@ -53,7 +62,8 @@ func (s *State) readFile(handle uint64) File {
 	current := &s.shared.slots[handle]
 	return File{
 		Handle: handle, Inode: current.inode.Load(), serial: current.serial.Load(), Exposure: current.getExposure(),
-		IsWritable: current.isWritable.Load(), Opener: current.opener.Load(), sizeReplies: current.sizeReplies.Load(),
+		IsWritable: current.access.Load() == writableAccess, HasStartedReading: current.access.Load() == startedReadAccess,
+		Opener: current.opener.Load(), sizeReplies: current.sizeReplies.Load(),
 		IsDescriptionTheOwner: current.isDescriptionTheOwner.Load(), LockedAt: time.Duration(current.lockedAt.Load()),
 		Requesters: s.listRequesters(current),
 	}
@@ -89,7 +99,9 @@ func (s *State) Add(handle, inode uint64, isWritable bool, opener uint32) Entry 
 	defer s.mutex.Unlock()
 	s.lastSerial++
 	s.shared.slots[handle].serial.Store(s.lastSerial)
-	s.shared.slots[handle].isWritable.Store(isWritable)
+	if s.shared.slots[handle].access.Store(unreadAccess); isWritable {
+		s.shared.slots[handle].access.Store(writableAccess)
+	}
 	s.shared.slots[handle].opener.Store(opener)
 	s.shared.slots[handle].inode.Store(inode)
 	s.shared.slotCount.Store(max(s.shared.slotCount.Load(), int64(handle)+1))
@@ -114,6 +126,13 @@ func (e Entry) update(change func(*slot)) {
 func (e Entry) Read() (file File, isOpen bool) {
 	e.update(func(s *slot) { file, isOpen = e.state.readFile(e.handle), true })
 	return file, isOpen
+}
+
+// NoteRead precedes the reply to a program's read, during which the file stays open. It takes no lock.
+func (e Entry) NoteRead() {
+	if e.state != nil && e.state.shared.slots[e.handle].access.Load() == unreadAccess {
+		e.state.shared.slots[e.handle].access.Store(startedReadAccess)
+	}
 }
 
 // SetLocks replaces the file's advisory locks. It precedes the reply that grants one.

@@ -205,6 +205,6 @@ func (f *refuser) answerLeftRequest(connection *transport.Clone, r transport.Req
 
 // isNeeded reports whether the end of the connection could fail a call before its mark or signal.
 func (f *refuser) isNeeded() bool {
-	hasReader := slices.ContainsFunc(f.state.ListFiles(), func(file mountstate.File) bool { return !file.IsWritable })
+	hasReader := slices.ContainsFunc(f.state.ListFiles(), func(file mountstate.File) bool { return file.HasStartedReading })
 	return hasReader || len(f.state.ListExposedFiles()) > 0 || f.heldCount.Load() > 0 || f.markingCount.Load() > 0
 }

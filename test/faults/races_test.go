@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
@@ -165,4 +166,28 @@ func TestInterruptedChangeHasNoEffect(t *testing.T) {
 			require.NoError(t, errors.Join(err, statErr))
 		}
 	}
+}
+
+// The lookup of the target lasts until the other node's rename has committed. That rename returns only after the lookup, which
+// holds the lock that the move of the dentry needs.
+func TestOneOfTwoEqualRenamesOfADirectorySucceedsWithBroadcasts(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b, target := c.nodes[0], c.nodes[1], newFileName()
+	require.NoError(t, os.Mkdir(a.getPath("directory"), 0o755))
+	startRenameOnA := sync.OnceValue(func() *pendingCall {
+		rename := startCall(func() error { return unix.Rename(a.getPath("directory"), a.getPath(target)) })
+		assert.NoError(t, waitUntil("the commit of the first rename", waitTimeout, func() bool { return unix.Access(a.getPath(target), unix.F_OK) == nil }))
+		return rename
+	})
+	defer b.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if mentionsName(request, target) {
+			startRenameOnA()
+		}
+		return send(ctx)
+	})()
+	require.ErrorIs(t, unix.Rename(b.getPath("directory"), b.getPath(target)), fs.ErrNotExist)
+	require.NoError(t, startRenameOnA().wait())
 }

@@ -16,10 +16,20 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+// runWithAndWithoutBroadcasts runs cases with the shipped settings, and on kernels that keep old paths until a request corrects them.
+func runWithAndWithoutBroadcasts(t *testing.T, addCases func(*testfs.Suite)) {
+	t.Run("with broadcasts", func(t *testing.T) { addCases(testfs.NewSuite(t, 2)) })
+	t.Run("without broadcasts", func(t *testing.T) { addCases(testfs.NewSuite(t, 2, skipRenameBroadcasts(t))) })
+}
+
 // After another node has moved a directory, a descriptor and the new path reach it under different
 // FUSE node ids. A change through one must be visible through the other.
 func TestChangeThroughADescriptorOfAMovedDirectory(t *testing.T) {
-	testfs.NewSuite(t, 2, skipRenameBroadcasts(t)).Run("rename and chmod", func(t *testing.T, a, b string) {
+	runWithAndWithoutBroadcasts(t, checkChangeThroughADescriptor)
+}
+
+func checkChangeThroughADescriptor(suite *testfs.Suite) {
+	suite.Run("rename and chmod", func(t *testing.T, a, b string) {
 		require.NoError(t, os.MkdirAll(a+"/old/child", 0o755))
 		descriptor, err := unix.Open(a+"/old", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		require.NoError(t, err)
@@ -44,7 +54,10 @@ func TestChangeThroughADescriptorOfAMovedDirectory(t *testing.T) {
 }
 
 func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
-	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
+	runWithAndWithoutBroadcasts(t, checkParentOfAMovedDirectory)
+}
+
+func checkParentOfAMovedDirectory(suite *testfs.Suite) {
 	const setup = `mkdir -p p/d/e q r; echo p >p/name; echo q >q/name; echo r >r/name; cd p/d/e; cat ../../name; `
 	for name, testCase := range map[string]struct{ script, expected string }{
 		"follows each move":       {`mv "$2/p/d" "$2/q/d"; cat ../../name; mv "$2/q/d" "$2/r/x"; cat ../../name`, "p q r"},
@@ -90,7 +103,10 @@ func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
 }
 
 func TestRenameBelowAnAncestorThatAnotherNodeHasMoved(t *testing.T) {
-	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
+	runWithAndWithoutBroadcasts(t, checkRenameBelowAMovedAncestor)
+}
+
+func checkRenameBelowAMovedAncestor(suite *testfs.Suite) {
 	for name, useCount := range map[string]int{"uncached": 0, "cached": 200} {
 		// moveAncestor returns a descriptor of p/d/e, after d has left p.
 		moveAncestor := func(t *testing.T, a, b string) int {

@@ -31,6 +31,31 @@ func inherit(n *node)  { n.file.NoteInheritance(&n.writer, true) }
 func rename(n *node)   { n.file.NoteNewName(); n.commitIfDue() }
 func failFill(n *node) { n.file.NoteFailedFill(&n.writer) }
 
+// reopenBesideOtherWriter opens for appending while the record has the entry of another node.
+func reopenBesideOtherWriter(n *node) {
+	n.file.Close(&n.writer)
+	n.commitIfDue().record.UnfinishedWriters = []meta.UnfinishedWriter{{Incarnation: otherID, Kind: meta.Update}}
+	n.file.Open(&n.writer, appendTo, true)
+	n.file.Observe(&n.writer, n)
+	n.commitIfDue()
+}
+
+// rewriteThroughOtherHandle is a child that opens the file by its name.
+func rewriteThroughOtherHandle(n *node) {
+	var other completeness.Writer
+	n.file.Open(&other, truncate, false)
+	n.file.NoteWrite(&other)
+	n.file.NoteClose(&other, true, true)
+	n.commitIfDue()
+}
+
+// rewriteOnOtherNode follows the end of the incarnation.
+func rewriteOnOtherNode(n *node) {
+	n.file.EndIncarnation(true, false)
+	n.exposure.Committed = meta.Finished
+	completeness.Truncate(&n.record, 0, otherID)
+}
+
 // reload moves the handle to a new File of the same incarnation.
 func reload(n *node) {
 	state := n.file.Export(&n.writer)
@@ -88,6 +113,12 @@ func TestOnlyTheWriterFinishesItsFile(t *testing.T) {
 		"inherited and renamed later":     {create, []step{write, closeLast, tick, tick, rename}, meta.Finished},
 		"renamed, then continued":         {create, []step{write, closeLast, rename, write}, meta.Output},
 		"continued, then renamed":         {create, []step{write, closeLast, write, rename}, meta.Output},
+		"emptied beside a dead writer":    {update, []step{reopenBesideOtherWriter, empty, write}, meta.Output},
+		"truncated beside a dead writer":  {update, []step{reopenBesideOtherWriter, truncateOnOpen, write}, meta.Output},
+		"late mark of a shared log":       {update, []step{reopenBesideOtherWriter, write, rewriteOnOtherNode, closeAfterCrash}, meta.Update},
+		"unused creating handle":          {createNew, []step{rewriteThroughOtherHandle}, meta.Finished},
+		"creating handle used later":      {createNew, []step{rewriteThroughOtherHandle, write}, meta.NewFile},
+		"creating handle used earlier":    {createNew, []step{write, rewriteThroughOtherHandle}, meta.NewFile},
 		"renamed before its close":        {create, []step{write, closeCopy, rename}, meta.Output},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -27,7 +27,11 @@ func (f *File) getExposure(w *Writer) Exposure {
 		return Exposure{}
 	}
 	closeKind := max(w.kind, w.closedKind)
-	return Exposure{Write: max(closeKind, w.writeKind), Close: closeKind, Committed: f.committedKind}
+	writeKind := max(closeKind, w.writeKind)
+	if w.access.IsAppend && w.hasSeenOtherWriter { // A truncation can end the shared log before the mark.
+		writeKind, closeKind = min(writeKind, meta.Update), min(closeKind, meta.Update)
+	}
+	return Exposure{Write: writeKind, Close: closeKind, Committed: f.committedKind}
 }
 
 func (f *File) reportExposure(w *Writer) {

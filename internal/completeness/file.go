@@ -99,7 +99,7 @@ func (f *File) Open(w *Writer, access Access, hasOtherWriter bool) {
 func (f *File) NoteTruncatingOpen(w *Writer) {
 	f.update(w, func() {
 		if !w.isUsed {
-			w.access.Truncates = true
+			w.access.Truncates, w.hasSeenOtherWriter = true, false
 			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
 		}
 	})
@@ -111,6 +111,7 @@ func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
 // NoteEmptying precedes an ftruncate to size 0, which starts an output unless the handle can read.
 func (f *File) NoteEmptying(w *Writer) {
 	f.update(w, func() {
+		w.hasSeenOtherWriter = false // The truncation removes that entry, and ends a shared log.
 		if w.forgetFailedChanges(); w.access.IsWriteOnly {
 			w.stream, w.hasSeenData = HTSStream{}, false
 			w.access.Truncates = true
@@ -235,6 +236,12 @@ func (f *File) closeLast(w *Writer) {
 		f.noteRecovery(w)
 	}
 	w.finish()
+	for _, other := range f.writers { // A program has passed on the name from mkstemp(3), and left its descriptor open.
+		if w.hasWritten && other.kind == meta.NewFile && !other.hasWritten && !other.hasWritablePages {
+			other.finish()
+			f.reportExposure(other)
+		}
+	}
 }
 
 // NoteWritableFill precedes the reply with a page that a program can store to. A mapping outlasts the last close, and continues its output.

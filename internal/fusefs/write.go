@@ -25,11 +25,7 @@ const earlyReplyBytes = 32 << 10
 func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		if err := handle.PublishEarlierWrites(); err != nil {
-			return 0, toStatus(err)
-		}
-		handle.NoteWriteback()
-		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
+		return uint32(len(data)), toStatus(handle.AnswerWriteback(ctx, in.Offset, data))
 	}
 	mayBeLaterPiece := handle.history.shortWrites.startRequest(describeWriteRequest(in))
 	err := o.writeForCaller(ctx, handle, in, data)

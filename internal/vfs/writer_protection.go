@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
@@ -10,8 +11,22 @@ import (
 
 // Only a writer finishes its file. This file keeps its entry through the calls of other programs.
 
-// NoteWriteback precedes WritePages. Until then only meta.Inode.WriterHasPages stands for the stores, and any recall clears that.
-func (h *Handle) NoteWriteback() {
+// AnswerWriteback is WritePages for the kernel. It returns nil if the error has failed the writable handles, each of which reports it.
+// The kernel would keep that error in the inode, and fail the next read or write of any descriptor without a request, and so without a mark.
+func (h *Handle) AnswerWriteback(ctx context.Context, offset uint64, data []byte) error {
+	err := h.PublishEarlierWrites()
+	if err == nil {
+		h.noteWriteback()
+		err = h.WritePages(ctx, offset, data)
+	}
+	if errors.Is(err, errStalePage) || (err != nil && !h.inode.open.hasIntactWriter()) {
+		return nil
+	}
+	return err
+}
+
+// noteWriteback makes h unfinished. Until then only meta.Inode.WriterHasPages stands for the stores, and any recall clears that.
+func (h *Handle) noteWriteback() {
 	hasExclusiveLock := slices.ContainsFunc(h.inode.open.appendLockingHandles(nil), func(held LostLock) bool {
 		return slices.ContainsFunc(held.Ranges, func(l meta.AdvisoryLock) bool { return l.IsExclusive })
 	})

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/markrequest"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -62,5 +64,45 @@ func TestFailedAdoptionKeepsTheMarkOfAnOutput(t *testing.T) {
 		require.NoError(t, err)
 		output.Close()
 		require.ErrorIs(t, successor.Rename(ctx, meta.RootInode, "log", meta.RootInode, "out", vfs.RenameReplace), vfs.ErrIncompleteFile)
+	})
+}
+
+func TestMarkRequestSparesAFileThatWasRewrittenSince(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		dead, fs := startNode(t, v, nil), startNode(t, v, nil)
+		_, inode := createFile(t, dead, "log")
+		require.NoError(t, dead.Close(t.Context()))
+		rewriter := openFile(t, fs, inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true})
+		writeByte(t, rewriter, false)
+		require.NoError(t, rewriter.Flush(t.Context(), 0))
+		rewriter.Close()
+		require.NoError(t, fs.MarkFiles(t.Context(), []markrequest.Request{{Inode: inode, Writer: dead.GetIncarnation(), Kind: meta.Update}}))
+		knownbug.ExpectViolation(t, "E101", "file is incomplete", renameLog(t, fs))
+	})
+}
+
+func TestFenceFailsNoReaderOfAnUnlinkedFile(t *testing.T) {
+	t.Parallel()
+	runWithFencedWriter(t, "published", func(f *fencedWriter) {
+		reader := openFile(f.t, f.writer, f.inode, vfs.OpenOptions{})
+		require.NoError(f.t, f.writer.Remove(f.t.Context(), meta.RootInode, "log", false))
+		time.Sleep(10 * time.Second)
+		f.partition()
+		f.rejoin()
+		_, err := reader.Read(f.t.Context(), 0, make([]byte, 1))
+		knownbug.ExpectViolation(f.t, "E102", "file is incomplete", err)
+	})
+}
+
+func TestIdleChildLeavesAClosedOutputReadable(t *testing.T) {
+	t.Parallel()
+	runWithFencedWriter(t, "not renamed", func(f *fencedWriter) {
+		f.handle.NoteInheritance(true)
+		require.NoError(f.t, f.handle.Flush(f.t.Context(), 0))
+		time.Sleep(5 * time.Second)
+		f.partition()
+		knownbug.ExpectViolation(f.t, "E103", "file is incomplete", renameLog(f.t, f.renamer))
 	})
 }

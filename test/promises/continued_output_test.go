@@ -67,3 +67,26 @@ func TestRecallOfPagesDoesNotFinishAMappedUpdate(t *testing.T) {
 		require.ErrorIs(t, os.Rename(cluster.GetMount(1, name), cluster.GetMount(1, "out")), unix.EIO, name)
 	}
 }
+
+// The kernel keeps the error of a writeback for the next call on the inode, which then sends no request.
+func TestDiscardedStoreFailsNoWriteOfALaterOutput(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	path := cluster.GetMount(0, "tmp")
+	testfs.WriteFile(t, path, make([]byte, testfs.MiB))
+	mapper := testfs.OpenInProcess(t, path, unix.O_RDWR)
+	mapper.Require(testfs.Call{Operation: testfs.Store, Data: []byte("lost")})
+	cluster.GetNode(0).Pause()
+	testfs.GetStat(t, cluster.GetMount(1, "tmp")) // It recalls the pages, and so returns after the fence.
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	time.Sleep(time.Second) // An open before the drop of the pages shares their loss, and gets the mark.
+	output := testfs.OpenFile(t, path, unix.O_WRONLY|unix.O_TRUNC)
+	if _, err := output.WriteString("whole"); err != nil {
+		require.Error(t, output.Close(), "the write has failed with %v", err)
+		return
+	}
+	require.NoError(t, output.Close())
+	testfs.RequireContent(t, cluster.GetMount(1, "tmp"), "whole")
+	mapper.RequireErrno(unix.EIO, fsyncCall)
+}

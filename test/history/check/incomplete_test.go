@@ -20,6 +20,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	fault := operation{Workload: history.Faults, Action: "kill_node"}
 	refusedWrite := write
 	refusedWrite.Error = quotaExceeded
+	refusedAppend := record
+	refusedAppend.Error = quotaExceeded
 	unclosedWrite := refusedWrite
 	unclosedWrite.CloseError = "EIO"
 	for name, testCase := range map[string]struct {
@@ -29,6 +31,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 		"failed write":                 {[]operation{withFailure(write), read}, true},
 		"EDQUOT":                       {[]operation{refusedWrite, fault, read}, false},
 		"EDQUOT and a failed close":    {[]operation{unclosedWrite, read}, true},
+		"EDQUOT of a new log":          {[]operation{refusedAppend, logRead}, true},
+		"EDQUOT of a shared log":       {[]operation{record, withNode(record, 1), record, refusedAppend, logRead}, false},
 		"acknowledged write":           {[]operation{write, fault, read}, false},
 		"failed write of another file": {[]operation{write, withFailure(newOperation(history.Durable, history.Write, "b")), read}, false},
 		"failed append to a new log":   {[]operation{record, withNode(record, 1), withFailure(record), logRead}, true},

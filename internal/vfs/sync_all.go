@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
@@ -14,7 +15,13 @@ import (
 // no handle, because any program can call it at any time. As on a local file system, it also fails once after any loss, of which
 // nothing else may tell the writer: no call follows the stores to a mapping that has outlasted its descriptor.
 func (fs *FileSystem) SyncAll(ctx context.Context) error {
-	err := fs.session.Load().saveAllWrites(ctx)
+	return fs.SyncAllIfRequested(ctx, func() bool { return true })
+}
+
+// SyncAllIfRequested is SyncAll for an event that can also be the kernel's periodic writeback. It always publishes. Unless isRequested,
+// which it calls at most once, the unsaved bytes of unfinished outputs stay unreadable after a crash.
+func (fs *FileSystem) SyncAllIfRequested(ctx context.Context, isRequested func() bool) error {
+	err := fs.session.Load().saveAllWrites(ctx, sync.OnceValue(isRequested))
 	if lossCount := fs.CountLostBuffers(); fs.reportedLossCount.Swap(lossCount) != lossCount {
 		return cmp.Or(err, txn.ErrLostWrites)
 	}
@@ -29,7 +36,7 @@ func (fs *FileSystem) HasUnreportedLoss() bool {
 // ImportUnreportedLoss follows a predecessor's HasUnreportedLoss that has reported true.
 func (fs *FileSystem) ImportUnreportedLoss() { fs.reportedLossCount.Store(math.MaxUint64) }
 
-func (s *session) saveAllWrites(ctx context.Context) error {
+func (s *session) saveAllWrites(ctx context.Context, isRequested func() bool) error {
 	fs := s.fs
 	if err := s.runOnMatchingInodes(func(n *inode) bool { return n.kernel.MayHaveDirtyPages() }, func(n *inode) error {
 		return s.kernel.WaitForStartedWriteback(ctx, &n.kernel)
@@ -43,7 +50,9 @@ func (s *session) saveAllWrites(ctx context.Context) error {
 	return s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
 		n := fs.table.acquire(listed.GetNumber())
 		defer fs.table.release(n)
-		n.completeness.NoteSave()
+		if record := n.GetRecord(); (record != nil && !completeness.MayLimitReads(record)) || isRequested() {
+			n.completeness.NoteSave()
+		}
 		if err := n.data.WaitForPublication(ctx, func() error { return s.data.SyncInBackground(ctx, &n.data, filedata.KeepLock) }); err != nil {
 			return err
 		}

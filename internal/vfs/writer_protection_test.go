@@ -106,3 +106,20 @@ func TestIdleChildLeavesAClosedOutputReadable(t *testing.T) {
 		knownbug.ExpectViolation(f.t, "E103", "file is incomplete", renameLog(f.t, f.renamer))
 	})
 }
+
+func TestOnlyARequestedSyncSavesAnOutput(t *testing.T) {
+	t.Parallel()
+	for name, expectedSize := range map[string]uint64{"periodic writeback": 0, "sync": 1} {
+		runWithFencedWriter(t, name, func(f *fencedWriter) {
+			require.NoError(f.t, f.writer.SyncAllIfRequested(f.t.Context(), func() bool { return expectedSize > 0 }))
+			f.partition()
+			reader, err := f.renamer.Open(f.t.Context(), f.inode, vfs.OpenOptions{})
+			if expectedSize == 0 {
+				require.ErrorIs(f.t, err, vfs.ErrIncompleteFile)
+				return
+			}
+			require.NoError(f.t, err)
+			reader.Close()
+		})
+	}
+}

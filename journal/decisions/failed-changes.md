@@ -41,6 +41,8 @@ A handled signal no longer ends a write. As on ext4, only a fatal one does.
 - **A failing close for updates.** Rejected on paper: PostgreSQL extends files through `O_RDWR` without a lock, and takes a failed close for lost data. The mark of an update leaves every byte readable.
 - **Withdrawal of a refusal by a repetition (E26).** Rejected on paper: a program that prints equal buffers at a quota would pass.
 
+- **The history checker** expected no mark after `EDQUOT`, and that was noticed only after the commit. It now permits the failed reads of a new log whose append got `EDQUOT`.
+
 ## Cost
 
 A refused write costs one more commit. A write that waits for a quorum or a disk delays its program's signal handlers, and `SIGSTOP`, until it ends.

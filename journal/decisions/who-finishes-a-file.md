@@ -20,6 +20,9 @@ Two rules pull against each other: a partial file never passes for whole, and a 
 | A reload whose successor is fenced | Output | Only the successor's first incarnation inherits entries |
 | The parent closes, and a forked child keeps the descriptor | Output, now also with `O_RDWR` | Nothing |
 | The same after a rename on that node, with no write since the close | Readable | The rename |
+| An unused descriptor from `mkstemp` stays open, and another one has written and closed the file | Readable | That close |
+| A job's retry opens with `O_TRUNC` and `O_APPEND` beside the entry of its dead first attempt | Output | The truncation ends a shared log |
+| The kernel's periodic writeback, before Linux 6.18 | No byte is saved | No thread is in `sync` or `syncfs` |
 
 ## samtools
 
@@ -71,8 +74,11 @@ It also marked the `-shm` file of an open SQLite transaction at a clean stop. SQ
 
 | Case | Why |
 |---|---|
-| A closed file that an idle forked child has inherited is marked, unless its node has renamed it | Until its first write, a worker that will continue the file sends what an idle one sends: nothing |
+| A closed file that an idle forked child has inherited is marked, unless its node has renamed it (E103) | Until its first write, a worker that will continue the file sends what an idle one sends: nothing |
 | A synced SAM file that has only a header is marked until its close | See above |
 | One process syncs a header of another format and continues | It is an update, so only its rename fails. It equals a database's log |
 | A writer that is cut off before another node empties its file, and is then fenced, leaves no mark | It equals a dead first attempt |
+| RocksDB's info log, and a Redis log without a write since its open, are marked (E100) | They equal a job's output that has not been synced |
+| A dead node's late mark fails the rename of a rewritten file (E101) | A request names no version of the file, and the inode has none. Not attempted, because it changes the format |
+| A fence fails the read-only descriptors of an unlinked file (E102) | Not attempted |
 | L14 | [No process is left](marks-before-errors.md#what-remains) |

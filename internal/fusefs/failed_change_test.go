@@ -77,6 +77,7 @@ func TestEachErrnoAtEachStepMarksTheFile(t *testing.T) {
 			for _, opcode := range []uint32{transport.OpWrite, transport.OpSetAttributes, transport.OpRead} {
 				switch {
 				case errno == unix.ENOTCONN && opcode != transport.OpRead: // Only a stop gives it, and needs a mount.
+				case errno == unix.EFBIG && opcode != transport.OpRead: // The offset exceeds that of any file.
 				case errno == unix.EOPNOTSUPP && opcode == transport.OpSetAttributes: // The kernel's own truncation.
 				case (errno == unix.EINTR || errno == unix.EAGAIN) && opcode == transport.OpRead: // A splice, or readahead.
 				default:

@@ -59,10 +59,12 @@ func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
 // ReportFailedCall precedes the failure of a write or ftruncate with errno. A second report of one call has no further effect.
 // A truncation can always be repeated, and an immediate mark could wait for the retained writes that have failed it.
 func (h *Handle) ReportFailedCall(change completeness.ChangeID, errno syscall.Errno) {
-	asksForAnotherCall := slices.Contains([]syscall.Errno{syscall.EINTR, syscall.EAGAIN, syscall.EOPNOTSUPP, syscall.EFAULT, syscall.EFBIG}, errno)
-	if asksForAnotherCall || !change.IsWrite() {
+	asksForAnotherCall := slices.Contains([]syscall.Errno{syscall.EINTR, syscall.EAGAIN, syscall.EOPNOTSUPP, syscall.EFAULT}, errno)
+	switch {
+	case errno == syscall.EFBIG: // No version of the file can have that change.
+	case asksForAnotherCall || !change.IsWrite():
 		h.inode.completeness.NoteRepeatableFailure(&h.writer, change, errno)
-	} else {
+	default:
 		h.inode.completeness.NoteRefusedChange(&h.writer, errno)
 	}
 }

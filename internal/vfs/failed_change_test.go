@@ -155,3 +155,15 @@ func TestNoFailedWriteLeavesARenamableFile(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseReturnsTheErrnoOfARefusedWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		j := startFaultyJob(t)
+		output := openFile(t, j.writer, j.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true})
+		defer output.Close()
+		lowerQuota(j)
+		writeUntilRefused(t, output, meta.ChunkSize, vfs.WriteOptions{}, syscall.EDQUOT)
+		require.Equal(t, syscall.EDQUOT, vfs.GetErrno(output.Flush(t.Context(), 0)))
+	})
+}

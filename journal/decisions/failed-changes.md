@@ -16,7 +16,7 @@ is the exit of `Write`. It exists too because only `vfs` can fail the handle, an
 |---|---|---|
 | `EIO`; `ENOSPC` that no limit has caused | Fails, except for `EIO` from a synchronous write | At once |
 | `EDQUOT`, the reserve, and any errno that this table lacks | Usable | At once. The close of an output or new file fails too |
-| A write with `EINTR`, `EAGAIN`, `EOPNOTSUPP`, `EFAULT` or `EFBIG`; any `ftruncate` | Usable, and no `fsync` finishes it | At the writer's close, unless the same change was sent again |
+| A write with `EINTR`, `EAGAIN`, `EOPNOTSUPP` or `EFAULT`; any `ftruncate` | Usable, and no `fsync` finishes it | At the writer's close, unless the same change was sent again |
 | A page fault | Usable | At the close, if the handle is unfinished |
 | A call through a handle that failed while it was finished | Failed | At the first such call |
 
@@ -28,6 +28,7 @@ A handled signal no longer ends a write. As on ext4, only a fatal one does.
 |---|---|
 | `EINTR` for a thread that a signal ends, or a killed lock holder | No program sees the result. The history equals one in which the signal preceded the call |
 | The kernel's truncation after a failed asynchronous write | No program has asked for it |
+| `EFBIG` | The offset exceeds 4 EiB, so no version of the file can have that change |
 | Refused readahead, a refused splice | No program waits for the first, and the second reads |
 | `fallocate` | Programs use it as a hint, and glibc falls back on writes. **No proof** for a punched hole whose error is ignored |
 | A repeated change | Same size, or the same first 64 bytes. **No proof** for uniform data, which only these rare errnos meet |
@@ -38,10 +39,12 @@ A handled signal no longer ends a write. As on ext4, only a fatal one does.
 - **A mark at the close, as 0.6.0 had for the reserve.** `write`, `fsync`, `rename`, `close` publishes the file first, and so does a crash after the `fsync`.
 - **An immediate mark for every errno.** Four tests of invalid calls failed: after `EFAULT` or `EFBIG` they read the file through the open descriptor or on another node.
 - **An immediate mark for `ftruncate`.** `TestChangeAfterFailedPublication` hung. Retained writes had failed the truncation, its reply waited for the mark, and the mark for those writes.
+- **A mark at the close after `EFBIG`.** The simulation writes at the greatest size and requires that the close succeeds: 23 of 563 seeds failed.
 - **A failing close for updates.** Rejected on paper: PostgreSQL extends files through `O_RDWR` without a lock, and takes a failed close for lost data. The mark of an update leaves every byte readable.
 - **Withdrawal of a refusal by a repetition (E26).** Rejected on paper: a program that prints equal buffers at a quota would pass.
 
 - **The history checker** expected no mark after `EDQUOT`, and that was noticed only after the commit. It now permits the failed reads of a new log whose append got `EDQUOT`.
+  It also showed that the close gave `EIO` in place of `EDQUOT`, because `errors.Join` had wrapped the errno.
 
 ## Cost
 

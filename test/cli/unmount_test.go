@@ -164,11 +164,24 @@ func TestUnmountOfUnclonableMountMarksNoFile(t *testing.T) {
 	}
 }
 
-func TestCleanStopMarksNoFileWithDirtyPages(t *testing.T) {
+// Nothing shows that the program has made its last store.
+func TestCleanStopPublishesAndMarksAFileWithDirtyPages(t *testing.T) {
 	t.Parallel()
 	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
 	node := startMount(t, cluster, mount)
 	startMappedWriter(t, mount)
+	node.Terminate()
+	requireCleanExit(t, node)
+	require.ErrorIs(t, os.Rename(cluster.GetMount(0, "file"), cluster.GetMount(0, "final")), unix.EIO)
+	require.NotContains(t, readFile(t, cluster.GetMount(0, "file")), strings.Repeat("\x00", 4096))
+}
+
+func TestCleanStopMarksNoFileWithSyncedStores(t *testing.T) {
+	t.Parallel()
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	node := startMount(t, cluster, mount)
+	writer := startMappedWriter(t, mount)
+	require.Equal(t, "0", writer.Execute(fmt.Sprintf(`print syscall(%d, $address, 1 << 20, %d), "\n"`, unix.SYS_MSYNC, unix.MS_SYNC)))
 	node.Terminate()
 	requireCleanExit(t, node)
 	require.NoError(t, os.Rename(cluster.GetMount(0, "file"), cluster.GetMount(0, "final")), "the file is marked")

@@ -18,14 +18,17 @@ const (
 	refreshConcurrency     = 8
 	backgroundStallTimeout = 100 * time.Millisecond
 
+	dirtyPageDropConcurrency  = 32
+	dirtyPageDropStallTimeout = 5 * time.Second
+
 	notificationConcurrency = 16
 	// notificationStallTimeout is short, because a notification may be waiting for a node that waits for a later one.
 	notificationStallTimeout = 16 * time.Millisecond
 )
 
 type backgroundQueues struct {
-	keys, refreshes *wait.Queue
-	notifications   *subscription.Queue
+	keys, refreshes, dirtyPageDrops *wait.Queue
+	notifications                   *subscription.Queue
 }
 
 func newBackgroundQueues(incarnation *membership.Incarnation) backgroundQueues {
@@ -35,6 +38,7 @@ func newBackgroundQueues(incarnation *membership.Incarnation) backgroundQueues {
 	}
 	return backgroundQueues{
 		keys: newQueue(keyConcurrency, backgroundStallTimeout), refreshes: newQueue(refreshConcurrency, backgroundStallTimeout),
-		notifications: subscription.NewQueue(newQueue(notificationConcurrency, notificationStallTimeout)),
+		dirtyPageDrops: wait.NewQueue(wait.NewLimiter(dirtyPageDropConcurrency, dirtyPageDropStallTimeout), func() {}), // They run only during a lapse.
+		notifications:  subscription.NewQueue(newQueue(notificationConcurrency, notificationStallTimeout)),
 	}
 }

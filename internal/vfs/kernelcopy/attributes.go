@@ -61,6 +61,7 @@ type File struct {
 	// dropping is held during a drop of pages. It is taken after releasing, and before the inode's mutex.
 	dropping              wait.Mutex
 	isDroppingUnconfirmed atomic.Bool
+	isDropQueued          atomic.Bool
 	// refusedPages has the pages whose readahead has failed with ErrRefusedReadahead.
 	refusedPages pageset.Set
 	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.

@@ -94,15 +94,31 @@ func (m *Manager) dropPagesAndLockInode(ctx context.Context, n *File, dropped pa
 // The kernel serves cached pages without a request. A node that is cut off from the store learns of its fence only when it
 // returns, so it drops its pages as soon as its locks are no longer valid, which is seconds before they can pass on.
 
-// DropUnconfirmedPages runs in each maintenance pass.
+// DropUnconfirmedPages runs in each maintenance pass. The drop of a dirty page blocks a thread until the locks are valid again, so
+// the files that can have one take turns. The watchdog drops their pages too, and stops their users if it has too few threads.
 func (m *Manager) DropUnconfirmedPages(n *File) {
-	if n.HasPages() && m.incarnation.Now() >= m.incarnation.GetValidUntil() {
+	isDue := func() bool { return n.HasPages() && m.incarnation.Now() >= m.incarnation.GetValidUntil() }
+	if !isDue() || n.isDroppingUnconfirmed.Load() {
+		return
+	}
+	startDrop := func() {
 		m.config.Cache.RunInBackground(n.inode, &n.isDroppingUnconfirmed, func() {
 			if m.LockInodeWithoutAnyPages(n) == nil {
 				n.inode.Mutex.Unlock()
 			}
 		})
 	}
+	if !n.MayHaveDirtyPages() {
+		startDrop()
+		return
+	}
+	m.config.Cache.RunInQueue(m.config.DirtyPageDrops, n.inode, &n.isDropQueued, func() {
+		if isDue() {
+			// The drop outlasts the lapse even without a dirty page. This call keeps the slot only while there is one.
+			startDrop()
+			m.config.Kernel.InvalidatePages(n.inode.GetNumber(), 0, 0)
+		}
+	})
 }
 
 // TakeDropProgress reports whether pages were invalidated since the last call. The time to drop a file's pages grows with their number.

@@ -73,6 +73,8 @@ type Config struct {
 	Subscriptions *subscription.Manager
 	AppendLog     *appendlog.Log
 	Tasks         *wait.Pool
+	// DirtyPageDrops must also start tasks while the validity has lapsed.
+	DirtyPageDrops *wait.Queue
 }
 
 // Manager serves one incarnation. A File outlives it, like the kernel's copy. It is safe for concurrent use.

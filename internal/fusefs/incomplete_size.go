@@ -19,7 +19,7 @@ import (
 func (o *operations) needsUnreadableByte(ctx context.Context, header *fuse.InHeader, file *vfs.Attributes) (bool, error) {
 	return o.fs.HasUnreadableByte(ctx, file, func() vfs.SizeUse {
 		call, isKnown := o.server.proc.ReadCall(ctx, header.Pid)
-		if !isKnown { // A worker of io_uring makes no call.
+		if !isKnown || call.IsUntranslatedStat() { // A worker of io_uring makes no call.
 			return vfs.SizeForReading
 		} else if !call.IsStat() {
 			return vfs.SizeNotForReading

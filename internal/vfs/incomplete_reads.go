@@ -153,6 +153,19 @@ func (n *inode) probeUntilLeaseLoss(ctx context.Context, s *session) (expired []
 	return expired, err
 }
 
+// hasFailedWriter reports whether the store records the end or the silence of another node that has an unfinished output.
+func (n *inode) hasFailedWriter(ctx context.Context, s *session) (bool, error) {
+	for _, writer := range n.listOtherWriters(s, meta.NewFile) {
+		snapshot, err := s.Client.Read(ctx, kv.Get(meta.ClassAlive.Key(writer)), kv.Get(meta.ClassSilence.Key(writer)))
+		if err != nil {
+			return false, err
+		} else if !snapshot.Results[0].GetFirst().Exists() || meta.IsSilenceConfirmed(snapshot.Results[1].GetFirst()) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // CheckSeekToEnd returns ErrIncompleteFile in place of the size of an incomplete output. A handle that only writes or that appends gets the size.
 func (h *Handle) CheckSeekToEnd(ctx context.Context) error {
 	if h.options.IsWriteOnly || h.options.IsAppend || !h.inode.mayLimitReads() {
@@ -201,7 +214,11 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 		return false, nil
 	}
 	var err error
-	if file.Size <= n.GetRecord().SavedSize { // Otherwise the size includes an unsaved byte, and a reader's open probes in time.
+	needsProbe := file.Size <= n.GetRecord().SavedSize
+	if !needsProbe { // The size includes an unsaved byte, and a reader's open probes in time. But rsync opens no file whose size it has.
+		needsProbe, err = n.hasFailedWriter(ctx, s)
+	}
+	if needsProbe {
 		expired, err = n.probeUntilLeaseLoss(ctx, s)
 	}
 	if errors.Is(err, kv.ErrStoreFull) { // Nothing can show that the writer is alive, and a removal needs the stat.

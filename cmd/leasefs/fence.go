@@ -60,6 +60,8 @@ func newFenceCommand() *cobra.Command {
 				// A member of the old replicas can have the fence identity of a running node. An unreadable disk must not prevent a fence.
 				if err := membership.CheckNotSuperseded(ctx, client, device); errors.Is(err, meta.ErrStoreRestored) {
 					return err
+				} else if err := membership.RestoreCorruptMembers(ctx, client, device, func(name string) bool { return name == arguments[0] }); err != nil {
+					return err
 				}
 				config.Fence = method
 				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0], false)

@@ -64,6 +64,8 @@ func tryRecoverVolume(ctx context.Context, config membership.Config) error {
 func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, error) {
 	if err := membership.RestoreLostMembers(ctx, config); err != nil {
 		return nil, err
+	} else if err := membership.RestoreCorruptMembers(ctx, config.Client, config.Disk, func(string) bool { return true }); err != nil {
+		return nil, err
 	}
 	members, err := membership.ListMembers(ctx, config.Client)
 	if err != nil {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -112,7 +113,7 @@ func (t *Transaction) EditBound(bindings ...Binding) ([]*meta.Inode, error) {
 	}
 	edited, err := t.Edit(inodes...)
 	if metacache.IsGone(err) {
-		return nil, kv.ErrConflict
+		return nil, t.explainAbsentInode(bindings)
 	} else if err != nil {
 		return nil, err
 	}
@@ -131,6 +132,23 @@ func (t *Transaction) EditBound(bindings ...Binding) ([]*meta.Inode, error) {
 		}
 	}
 	return records, nil
+}
+
+// explainAbsentInode returns kv.ErrConflict, unless an entry of bindings is unchanged and has no inode. No retry would end then.
+func (t *Transaction) explainAbsentInode(bindings []Binding) error {
+	for _, b := range bindings {
+		if b.entryRevision == 0 {
+			continue
+		}
+		inodeKey := meta.ClassInode.Key(b.GetInodeNumber())
+		snapshot, err := t.manager.incarnation.Client.Read(t.ctx, kv.Query{Span: kv.Key(b.GetEntryKey()), KeysOnly: true}, kv.Query{Span: kv.Key(inodeKey), KeysOnly: true})
+		if err != nil {
+			return err
+		} else if snapshot.Results[0].GetFirst().ModRevision == b.entryRevision && !snapshot.Results[1].GetFirst().Exists() {
+			return fmt.Errorf("%w: entry %q of directory %d leads to the absent inode %d; run 'leasefs fsck'", meta.ErrCorrupt, b.Name, b.Parent, b.GetInodeNumber())
+		}
+	}
+	return kv.ErrConflict
 }
 
 // RequireAbsent adds the condition that a name does not exist.

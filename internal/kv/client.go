@@ -246,6 +246,9 @@ func (c *Client) retryCall(ctx context.Context, call func(context.Context) error
 
 // isPermanent reports whether err ended its attempt in a way that a retry would repeat.
 func isPermanent(err error) bool {
+	if errors.Is(rpctypes.Error(err), rpctypes.ErrAuthOldRevision) { // It has the code InvalidArgument, but only overlapped a change of etcd's users.
+		return false
+	}
 	code := status.Code(err)
 	return code == codes.InvalidArgument || code == codes.Unimplemented || code == codes.PermissionDenied ||
 		errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) || errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) ||

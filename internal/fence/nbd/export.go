@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	acceptRetryDelay       = 100 * time.Millisecond
 	disconnectPollInterval = 20 * time.Millisecond
 	// disconnectTimeout is how long a new connection waits for the end of one that is in use. It includes a
 	// keepalive probe, which a client that has rebooted answers with a reset.
@@ -75,7 +76,7 @@ func newExport(nodeName string, served stripe) *export {
 	return &export{nodeName: nodeName, stripe: served, state: exportState{Generation: rand.Uint64()}}
 }
 
-// serveConnections returns when listener fails or is closed.
+// serveConnections returns when listener is closed.
 func (e *export) serveConnections(listener *net.TCPListener) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var handlers sync.WaitGroup
@@ -83,8 +84,12 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 	defer cancel()
 	for {
 		connection, err := listener.AcceptTCP()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return err
+		} else if err != nil { // EMFILE and the other errors of accept(2) are temporary.
+			slog.Warn("cannot accept an NBD connection", "node", e.nodeName, "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
 		handlers.Go(func() {
 			log := slog.With("node", e.nodeName, "address", connection.RemoteAddr().String())

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -133,6 +134,8 @@ func collectFlagNames(command *cobra.Command, names map[string]bool) {
 // booleanWords are the booleans of YAML 1.1 that YAML 1.2 reads as text.
 var booleanWords = map[string]string{"yes": "true", "on": "true", "no": "false", "off": "false"}
 
+var spaceWithoutCommaPattern = regexp.MustCompile(`[^,\s]\s+[^,\s]`)
+
 // setFlag parses a scalar or a list of scalars as the command line would. A list repeats the flag.
 func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
 	elements, isList := value.([]any)
@@ -149,6 +152,11 @@ func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
 		text, err := cast.ToStringE(element)
 		if err != nil {
 			return err
+		}
+		// pflag reads only the first line of a list, and YAML joins folded lines and an item that is indented too far with spaces.
+		if items := strings.TrimSpace(text); flag.Value.Type() == "stringSlice" &&
+			(strings.Contains(items, "\n") || flag.Name == "endpoints" && spaceWithoutCommaPattern.MatchString(items)) {
+			return fmt.Errorf("found %q, expected items that commas separate on one line, or a YAML list with equal indentation", text)
 		}
 		if word, isKnown := booleanWords[strings.ToLower(text)]; isKnown && flag.Value.Type() == "bool" {
 			text = word

@@ -44,6 +44,7 @@ func runDetached(command *cobra.Command, logFile string) error {
 		flagsEnd = index
 	}
 	child := exec.Command(executable, slices.Concat(arguments[:flagsEnd], []string{"--" + detachFlagName + "=false"}, arguments[flagsEnd:])...)
+	child.Args[0] = findInvokedPath(executable)
 	child.Env = append(os.Environ(), "NOTIFY_SOCKET="+socketPath)
 	process := localcluster.Process{Name: command.Name(), Log: logFile}
 	if err := process.Start(child); err != nil {
@@ -61,4 +62,15 @@ func runDetached(command *cobra.Command, logFile string) error {
 		}
 	}
 	return errors.Join(errors.New("interrupted"), process.Signal(syscall.SIGTERM))
+}
+
+// findInvokedPath returns the path by which executable was started, so that a reload follows a changed symbolic link.
+// That of the mount helper is unknown, so os.Args[0] counts only if it leads to executable.
+func findInvokedPath(executable string) string {
+	path, lookupErr := exec.LookPath(os.Args[0])
+	path, absoluteErr := filepath.Abs(path)
+	if target, err := filepath.EvalSymlinks(path); errors.Join(lookupErr, absoluteErr, err) != nil || target != executable {
+		return executable
+	}
+	return path
 }

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+func TestDetachedNodeReloadsThroughAChangedLink(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	mount, link := harness.CreateDirectory(t), t.TempDir()+"/leasefs"
+	require.NoError(t, os.Symlink(harness.GetBinary(t), link))
+	logPath := fmt.Sprint(cluster.Directory, "/log/detached.log")
+	harness.RunProgram(t, nil, link, "mount", mount, "--dir", cluster.Directory, "--detach", "--log-file", logPath).RequireSuccess(t)
+	var pid int
+	_, err := fmt.Sscanf(harness.Run(t, "reload", mount).RequireSuccess(t), "serving: process %d", &pid)
+	require.NoError(t, err)
+	cluster.GetNode(0).FollowSuccessor(pid) // It is killed at the end of the test.
+	require.NoError(t, os.Remove(link))
+	require.NoError(t, os.Symlink("/bin/false", link))
+	harness.Run(t, "reload", mount).RequireFailure(t, link)
+}

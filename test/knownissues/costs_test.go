@@ -1,0 +1,139 @@
+package knownissues
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/monitoring"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+const symptomCost = "expected at most"
+
+func checkCost(unit string, count, maxCount int) error {
+	if count > maxCount {
+		return fmt.Errorf("%d %s, expected at most %d", count, unit, maxCount)
+	}
+	return nil
+}
+
+// countReadCalls returns the number of read system calls of node 0 during action, most of which are for files in /proc.
+func (c cluster) countReadCalls(action func()) int {
+	process, err := procfs.NewProc(c.GetNode(0).PID)
+	require.NoError(c.t, err)
+	before, err := process.IO()
+	require.NoError(c.t, err)
+	action()
+	after, err := process.IO()
+	require.NoError(c.t, err)
+	return int(after.SyscR - before.SyscR)
+}
+
+func (c cluster) getCommitCount(nodeIndex int) int {
+	page, err := monitoring.Fetch(c.t.Context(), c.GetState().Nodes[nodeIndex].MetricsAddress, "/metrics")
+	require.NoError(c.t, err)
+	count, err := strconv.Atoi(regexp.MustCompile(`(?m)^leasefs_store_commit_duration_seconds_count (\d+)`).FindStringSubmatch(string(page))[1])
+	require.NoError(c.t, err)
+	return count
+}
+
+const outputCount = 200
+
+// openOutputs returns outputCount new files on node 0, which have a buffered write each.
+func (c cluster) openOutputs() (outputs []*os.File) {
+	for index := range outputCount {
+		outputs = append(outputs, testfs.OpenFile(c.t, c.GetMount(0, fmt.Sprint(index)), os.O_CREATE|os.O_WRONLY|os.O_TRUNC))
+		testfs.WriteAt(c.t, outputs[index], 0, "content")
+	}
+	return outputs
+}
+
+func TestStartOfAChildCostsLittleForEachOpenOutput(t *testing.T) {
+	c := startCluster(t, 1)
+	c.openOutputs()
+	count := c.countReadCalls(func() { testfs.RunScript(t, "/", "true") })
+	knownbug.ExpectViolation(t, "E350", symptomCost, checkCost("read calls", count, 25*outputCount))
+}
+
+func TestCloseCostsLittleBesideManyOutputs(t *testing.T) {
+	c := startCluster(t, 1)
+	outputs := c.openOutputs()
+	count := c.countReadCalls(func() {
+		for _, output := range outputs {
+			require.NoError(t, output.Close())
+		}
+	})
+	knownbug.ExpectViolation(t, "E351", symptomCost, checkCost("read calls", count, 25*outputCount))
+}
+
+func TestCloseCostsLittleBesideManyThreads(t *testing.T) {
+	const threadCount = 200
+	knownbug.ExpectViolationInAttempts(t, "E352", symptomCost, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 1)
+		var started sync.WaitGroup
+		started.Add(threadCount)
+		for range threadCount {
+			go func() {
+				runtime.LockOSThread() // The thread ends with the goroutine.
+				started.Done()
+				<-t.Context().Done()
+			}()
+		}
+		started.Wait()
+		output := testfs.OpenFile(t, c.GetMount(0, "output"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
+		testfs.WriteAt(t, output, 0, "content")
+		time.Sleep(time.Second)
+		return checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2)
+	})
+}
+
+func TestReadOfAHardLinkedFileNeedsNoCommit(t *testing.T) {
+	t.Parallel()
+	const fileCount = 100
+	knownbug.ExpectViolationInAttempts(t, "E353", symptomCost, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		testfs.RunScript(t, c.GetMount(0), `mkdir cache; for name in $(seq "$1"); do echo content > cache/$name; done; cp -al cache environment`, fmt.Sprint(fileCount))
+		readFiles := func() { testfs.RunScript(t, c.GetMount(1), `cat environment/* > /dev/null; sleep 8`) }
+		readFiles() // It updates the access times.
+		previousCount := c.getCommitCount(1)
+		readFiles()
+		return checkCost("commits", c.getCommitCount(1)-previousCount, fileCount*3/4)
+	})
+}
+
+// The test compares the node's processor times, which other processes affect little.
+func TestIdleMappingsDoNotSlowOtherWrites(t *testing.T) {
+	const mappingCount, writeCount = 200, 200
+	c := startCluster(t, 1)
+	process, err := procfs.NewProc(c.GetNode(0).PID)
+	require.NoError(t, err)
+	writer := startWriter(t, c.GetMount(0, "output"), os.O_TRUNC, "")
+	measureWrites := func() (milliseconds int) {
+		before, err := process.Stat()
+		require.NoError(t, err)
+		for range writeCount {
+			writer.Require(newWriteCall("content"))
+		}
+		after, err := process.Stat()
+		require.NoError(t, err)
+		return int(1000 * (after.CPUTime() - before.CPUTime()))
+	}
+	baseline := measureWrites()
+	for index := range mappingCount {
+		path := c.GetMount(0, fmt.Sprint(index))
+		testfs.WriteFile(t, path, "x")
+		require.NoError(t, testfs.CopyInKernel(make([]byte, 1), testfs.MapFile(t, testfs.OpenFile(t, path, os.O_RDWR), 1, unix.MAP_SHARED)))
+	}
+	knownbug.ExpectViolation(t, "E328", symptomCost, checkCost("ms of processor time", measureWrites(), 2*baseline+20))
+}

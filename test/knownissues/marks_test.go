@@ -1,0 +1,96 @@
+package knownissues
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// checkContentAfterCrash crashes node 0 once it has had time for its periodic work, and reads name on node 1.
+func (c cluster) checkContentAfterCrash(name, expected string) error {
+	time.Sleep(5 * time.Second)
+	testfs.RequireContent(c.t, c.GetMount(1, name), expected)
+	c.crashNode(0)
+	return checkContent(c.GetMount(1, name), expected)
+}
+
+func TestCrashKeepsAClosedOutputThatAnIdleChildHasInherited(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	knownbug.ExpectViolationInAttempts(t, "E300", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		// The child exits after the shell.
+		require.Empty(t, testfs.StartShell(t, c.GetMount(0)).Execute(`cd "$1"; perl -e 'open(my $output, ">", "out") or die;
+			if (!fork) { sleep 1 while kill 0, $ARGV[0]; exit }
+			print $output "complete"; close $output or die' $$`))
+		return c.checkContentAfterCrash("out", "complete")
+	})
+}
+
+func TestCrashKeepsAClosedFileBesideAnUnusedDescriptor(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "E301", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		testfs.WriteFile(t, c.GetMount(0, "state"), "old")
+		program := testfs.OpenInProcess(t, c.GetMount(0, "state"), os.O_RDWR)
+		program.Require(testfs.Call{Operation: testfs.Read})
+		program.Require(testfs.Call{Operation: testfs.Open, Path: c.GetMount(0, "state"), Flags: os.O_WRONLY | os.O_TRUNC})
+		program.Require(newWriteCall("complete"))
+		program.Require(testfs.Call{Operation: testfs.Close})
+		return c.checkContentAfterCrash("state", "complete")
+	})
+}
+
+func TestCrashKeepsAClosedOutputWithAReadOnlyMapping(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "E302", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		file := testfs.OpenFile(t, c.GetMount(0, "tmp"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
+		testfs.WriteAt(t, file, 0, "complete")
+		mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+		require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
+		require.NoError(t, file.Close())
+		require.NoError(t, os.Rename(c.GetMount(0, "tmp"), c.GetMount(0, "out")))
+		return c.checkContentAfterCrash("out", "complete")
+	})
+}
+
+func TestCrashOfTheFirstAppenderKeepsASharedLogReadable(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "E303", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 3)
+		startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "first\n")
+		startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "second\n")
+		time.Sleep(3 * time.Second)
+		return c.checkContentAfterCrash("log", "first\nsecond\n")
+	})
+}
+
+func TestCrashKeepsASharedLogWithASyncedAppenderReadable(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "E303", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 3)
+		startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "first\n").Require(testfs.Call{Operation: testfs.Fsync})
+		startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "second\n")
+		time.Sleep(3 * time.Second)
+		return c.checkContentAfterCrash("log", "first\nsecond\n")
+	})
+}
+
+func TestProgramReadsItsLogAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	testfs.WriteFile(t, c.GetMount(0, "log"), "earlier run\n")
+	startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "step\n")
+	c.crashNode(0)
+	_, err := os.ReadFile(c.GetMount(1, "log"))
+	knownbug.ExpectViolation(t, "E304", symptomEIO, err)
+}

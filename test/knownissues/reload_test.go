@@ -1,0 +1,56 @@
+package knownissues
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestDescriptorOfARemovedDirectorySurvivesAReload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	directory := testfs.OpenFile(t, testfs.MakeDirectory(t, c.GetMount(0, "directory")), os.O_RDONLY)
+	require.NoError(t, os.Remove(directory.Name()))
+	testfs.GetDescriptorStat(t, directory)
+	c.GetNode(0).Reload(c.GetMount(0))
+	time.Sleep(5 * time.Second) // The cached attributes expire.
+	knownbug.ExpectViolation(t, "E337", "stale file handle", unix.Fstat(int(directory.Fd()), new(unix.Stat_t)))
+}
+
+func TestUpSucceedsAfterAReload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.GetNode(0).Reload(c.GetMount(0))
+	var violation error
+	if result := c.Run("up", "--detach"); result.ExitCode != 0 {
+		violation = errors.New(result.Stderr)
+	}
+	knownbug.ExpectViolation(t, "E342", "already mounted", violation)
+}
+
+func TestPausedSuccessorDelaysOtherNodesOnlyUntilItsFence(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "E316", symptomHang, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		testfs.WriteFile(t, c.GetMount(1, "log"), "first\n")
+		testfs.OpenInProcess(t, c.GetMount(0, "log"), os.O_RDONLY)
+		writer := testfs.OpenInProcess(t, c.GetMount(1, "log"), os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+		time.Sleep(2 * time.Second) // The reader's node subscribes to the file.
+		c.setHook(c.GetNode(0), hook.AfterSuccessorJoin, "stop")
+		reload := harness.StartProcess(t, nil, "reload", c.GetMount(0))
+		c.waitForPausePoint(hook.AfterSuccessorJoin)
+		writer.Start(newWriteCall("second\n"))
+		violation := checkReturn(writer)
+		reload.WaitForExit() // The old process has killed the new one.
+		return violation
+	})
+}

@@ -30,6 +30,10 @@ func TestRemoteTruncationKeepsTheEntryOfAnIdleWriter(t *testing.T) {
 		},
 	} {
 		runWithFencedWriter(t, name, func(f *fencedWriter) {
+			require.NoError(f.t, f.handle.Flush(f.t.Context(), 0))
+			f.handle.Close() // The node of a readable handle is notified of each change.
+			time.Sleep(time.Minute)
+			writeByte(f.t, openFile(f.t, f.writer, f.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true}), false)
 			truncate(f)
 			time.Sleep(time.Second)
 			f.partition()

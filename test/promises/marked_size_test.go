@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -88,4 +90,23 @@ func TestStatOfThe32BitABICountsTheUnreadableByte(t *testing.T) {
 			require.Equal(t, len("saved")+1, command.ProcessState.ExitCode())
 		})
 	}
+}
+
+func TestReaderClosesAnOutputThatAnotherNodeHasAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	runUntilPause(t, `{ env printf saved; pause; } > "$0"`, cluster.GetMount(0, "output"))
+	cluster.GetNode(0).Kill()
+	_, err := os.ReadFile(cluster.GetMount(1, "output"))
+	require.Error(t, err)
+	reader, err := os.Open(cluster.GetMount(1, "output"))
+	require.NoError(t, err)
+	_, err = reader.Read(make([]byte, len("saved")))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Removexattr(cluster.GetMount(2, "output"), meta.LostWritesXattr))
+	var violations []error
+	if err := reader.Close(); err != nil {
+		violations = append(violations, err)
+	}
+	knownbug.ExpectRareViolations(t, "E202", "input/output error", 1, violations)
 }

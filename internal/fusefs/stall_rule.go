@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // The kernel holds these locks from before a request until after its reply:
 //
 //	SETATTR, SETXATTR, REMOVEXATTR   the inode
-//	WRITE, FALLOCATE                 the file
+//	WRITE, FALLOCATE, FSYNC          the file
 //	CREATE, MKDIR, MKNOD, SYMLINK    the parent
 //	LINK                             the new parent and the file
 //	UNLINK, RMDIR                    the parent and the victim
@@ -27,6 +29,7 @@ import (
 // an inode's lock before a refresh. A rename there can hold one of them while it waits for a second one, and sends no request
 // meanwhile. So a change waits for other nodes under these locks for only retry.StallTimeout. Before its commit, package retry
 // continues the wait, and restartIfStalled limits that of the retry. After its commit, waitAfterCommit does.
+// The calls that change data use kernelcall.DataStallTimeout.
 
 var errUnacknowledgedChange = errors.New("a change has taken effect, but another node has not yet updated its kernel")
 
@@ -53,6 +56,31 @@ func (o *operations) waitAfterCommit(ctx context.Context, cancel <-chan struct{}
 			return false, errUnacknowledgedChange // Only this ends a deadlock of traced or io_uring callers.
 		}
 	}
+}
+
+// addSyncWaiter returns the context for an FSYNC. A stalled fsync is restarted after its wait, so that it reports its own errors.
+func (o *operations) addSyncWaiter(ctx context.Context, header *fuse.InHeader) context.Context {
+	return vfs.WithNotificationWaiter(ctx, func(outcome <-chan error) error {
+		for stall := time.After(kernelcall.DataStallTimeout); ; {
+			select {
+			case err := <-outcome:
+				return err
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-stall:
+			}
+			ended, control := make(chan error, 1), o.newCallControl(ctx, header)
+			control.inode = 0 // No later request may take this restart for its own.
+			control.onStop = func() {
+				<-outcome //nolint:errcheck // The restarted call reports the error.
+				ended <- nil
+			}
+			call, _ := o.server.proc.ReadCall(ctx, header.Pid)
+			if (call.Number == unix.SYS_FSYNC || call.Number == unix.SYS_FDATASYNC) && control.TryRestartAfter(ended) {
+				return syscall.EINTR
+			}
+		}
+	})
 }
 
 const (

@@ -93,7 +93,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	if ringTransfers != nil { // Their progress must precede the next request.
 		options.Acknowledge = nil
 	}
-	if options.IsSynchronous && options.Call != (vfs.AppendCall{}) {
+	if options.IsSynchronous {
 		options.TryDelayReturn = o.newCallControl(ctx, &in.InHeader).tryReturnAfterTask
 	}
 	err = o.admitAndWrite(ctx, handle, in, data, options)

@@ -1,6 +1,12 @@
 // Package kernelcall describes the system call behind a FUSE request, for waits that outlast the reply.
 package kernelcall
 
+import "time"
+
+// DataStallTimeout is how long a truncation, a synchronous write or an fsync waits for subscribers under the kernel's lock of its
+// file. The wait then continues with the caller stopped. It exceeds the timeout of other changes, because a stop costs a thread.
+const DataStallTimeout = time.Second
+
 // Progress is the state of a call that holds the kernel's lock of a file from its request until it has applied the reply.
 type Progress int
 

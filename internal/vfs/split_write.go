@@ -75,9 +75,10 @@ func (s *session) syncWrite(h *Handle, options WriteOptions) error {
 		}
 		return s.splitWrites.WaitForKernels(&n.split, pending, options.TryDelayReturn)
 	}
+	ctx := WithNotificationWaiter(s.Lifetime, delayStalledReturn(options.TryDelayReturn))
 	if options.isLaterPiece {
-		return h.syncOwnChanges(s.Lifetime)
+		return h.syncOwnChanges(ctx)
 	}
 	h.inode.completeness.NoteSync(&h.writer)
-	return h.syncChanges(s.Lifetime, false)
+	return h.syncChanges(ctx, false)
 }

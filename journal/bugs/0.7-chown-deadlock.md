@@ -14,3 +14,12 @@ Skipping the probe for directories was not enough: files deadlocked in the same 
 It costs a goroutine for each change that has a notification due, and a `ptrace` stop for each that waits over 50 ms. A `chown` beside a paused node no longer delays creates in that directory.
 
 Tests: `TestOwnerChangesBesideRenamesReturn` and `TestOwnerChangeWaitsForOtherKernelsWithoutItsLock`. Both fail on 2a018fa4.
+
+## The same cycle with changes of the size
+
+A search for siblings replaced `chown` in the tester's script with a truncation and with a synchronous write, beside a reader on the other node. Each deadlocked within 20 rounds. `fsync` holds the same lock.
+After 1 s these now continue their wait with the caller stopped. An `fsync` is restarted, so that a signal still gives `EINTR`. Test: `TestChangesOfTheSizeBesideRenamesReturn`.
+
+By reading, the cycle remains if both callers cannot be stopped, or both are synchronous writes of several pieces (E120). An `EIO` after 20 s would end it, but would also fail an `fsync` that waits for a slow fence.
+The complete fix is at the recipient, which probes the lock because it does not know whether a reply from before the inode's eviction or a reload is outstanding.
+It would have to resolve each reply before both, and inspect the callers of writes and of changes to directories too. That was not built.

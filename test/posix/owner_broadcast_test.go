@@ -3,6 +3,7 @@ package posix
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -59,6 +60,47 @@ func TestOwnerChangesBesideRenamesReturn(t *testing.T) {
 					startCall(func() error { return unix.Rename(b+files[2], b+files[3]) }),
 				} {
 					require.NoError(t, ignoreMissing(waitForResult(result, testfs.Timeout)), "round %d", round)
+				}
+			}
+		})
+	}
+}
+
+// The same cycle, in which each change waits for the other node's reader.
+func TestChangesOfTheSizeBesideRenamesReturn(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	for name, change := range map[string]func(descriptor int) error{
+		"truncation": func(descriptor int) error { return unix.Ftruncate(descriptor, 5) },
+		"synchronous write": func(descriptor int) error {
+			_, err := unix.Pwritev2(descriptor, [][]byte{[]byte("data")}, 0, unix.RWF_SYNC)
+			return err
+		},
+		"fsync": func(descriptor int) error {
+			_, err := unix.Write(descriptor, []byte("data"))
+			return errors.Join(err, unix.Fsync(descriptor))
+		},
+	} {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			for round, deadline := 0, time.Now().Add(3*raceDuration); time.Now().Before(deadline); round++ {
+				a, b := testfs.MakeDirectory(t, fmt.Sprint(a, "/", round)), fmt.Sprint(b, "/", round)
+				testfs.WriteFile(t, a+"/x", "")
+				testfs.WriteFile(t, a+"/y", "")
+				first, second := []string{"/x", "/y"}[round%2], []string{"/y", "/x"}[round%2]
+				files := []*os.File{
+					testfs.OpenFile(t, a+first, os.O_RDWR), testfs.OpenFile(t, b+second, os.O_RDWR),
+					testfs.OpenFile(t, a+second, os.O_RDONLY), testfs.OpenFile(t, b+first, os.O_RDONLY),
+				}
+				for _, result := range []<-chan error{
+					startCall(func() error { return change(int(files[0].Fd())) }),
+					startCall(func() error { return change(int(files[1].Fd())) }),
+					startCall(func() error { return unix.Rename(a+second, a+first) }),
+					startCall(func() error { return unix.Rename(b+first, b+second) }),
+				} {
+					require.NoError(t, ignoreMissing(waitForResult(result, testfs.Timeout)), "round %d", round)
+				}
+				for _, file := range files {
+					require.NoError(t, file.Close())
 				}
 			}
 		})

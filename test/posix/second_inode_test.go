@@ -126,3 +126,41 @@ func TestPathsFollowRenamesOutOfAReplacedParentDuringAFence(t *testing.T) {
 		harness.WaitUntil(t, "the path "+strings.TrimPrefix(expected, cluster.GetMount(1)), func() bool { return readPath() == expected })
 	}
 }
+
+// The node follows the two exchanges in any order. Until it has repeated the first exchange, the second would put a dentry below itself.
+func TestOverlappingExchangesOfNestedDirectoriesNeedNoSubstituteName(t *testing.T) {
+	t.Parallel()
+	cluster, resume := delayBroadcasts(t)
+	const treeCount = 6
+	var checks []func() error
+	var results []<-chan error
+	for index := range treeCount {
+		a, b := cluster.GetMount(0, fmt.Sprint(index)), cluster.GetMount(1, fmt.Sprint(index))
+		for _, name := range []string{"/outer", "/outer/middle", "/outer/middle/inner", "/other"} {
+			readPath := openDentry(t, testfs.MakeDirectory(t, a+name))
+			checks = append(checks, func() error {
+				if path := readPath(); strings.Contains(path, ".leasefs-moved") {
+					return fmt.Errorf("%s has the path %s", name, path)
+				}
+				return nil
+			})
+		}
+		for _, pair := range [][2]string{{"/outer/middle", "/other"}, {"/outer", "/other/inner"}} {
+			readPath := openDentry(t, b+pair[0])
+			results = append(results, startCall(func() error { return exchangePaths(b+pair[0], b+pair[1]) }))
+			harness.WaitUntil(t, "the commit of the exchange", func() bool { return readPath() == b+pair[1] })
+		}
+	}
+	testfs.RepeatDuring(t, func() (err error) {
+		for _, checkPath := range checks {
+			err = errors.Join(err, checkPath())
+		}
+		return err
+	}, func() (err error) {
+		resume()
+		for _, result := range results {
+			err = errors.Join(err, <-result)
+		}
+		return err
+	})
+}

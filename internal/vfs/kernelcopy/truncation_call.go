@@ -84,7 +84,9 @@ func (c TruncationCall) NotifySubscribers(ctx context.Context) error {
 	if !c.file.subscription.IsNotificationDue() {
 		return nil
 	}
-	return c.waitBeforeReturn(ctx, c.blocksDrop, func(ctx context.Context) error {
+	stallTime := c.manager.incarnation.Now() + kernelcall.DataStallTimeout
+	mayDeadlock := func() bool { return c.blocksDrop() || (c.control != nil && c.manager.incarnation.Now() >= stallTime) }
+	return c.waitBeforeReturn(ctx, mayDeadlock, func(ctx context.Context) error {
 		return c.manager.config.Subscriptions.NotifyAfterChange(ctx, c.file.subscription)
 	})
 }

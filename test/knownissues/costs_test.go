@@ -2,6 +2,7 @@ package knownissues
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"regexp"
 	"runtime"
@@ -114,26 +115,33 @@ func TestReadOfAHardLinkedFileNeedsNoCommit(t *testing.T) {
 
 // The test compares the node's processor times, which other processes affect little.
 func TestIdleMappingsDoNotSlowOtherWrites(t *testing.T) {
-	const mappingCount, writeCount = 200, 200
+	const mappingCount, writeCount = 150, 200
 	c := startCluster(t, 1)
 	process, err := procfs.NewProc(c.GetNode(0).PID)
 	require.NoError(t, err)
 	writer := startWriter(t, c.GetMount(0, "output"), os.O_TRUNC, "")
-	measureWrites := func() (milliseconds int) {
-		before, err := process.Stat()
+	getMilliseconds := func() int {
+		stat, err := process.Stat()
 		require.NoError(t, err)
-		for range writeCount {
-			writer.Require(newWriteCall("content"))
-		}
-		after, err := process.Stat()
-		require.NoError(t, err)
-		return int(1000 * (after.CPUTime() - before.CPUTime()))
+		return int(1000 * stat.CPUTime())
 	}
-	baseline := measureWrites()
+	measureWrites := func(maxMilliseconds int) (milliseconds int) {
+		for index, start := 0, getMilliseconds(); index < writeCount && milliseconds <= maxMilliseconds; index++ {
+			writer.Require(newWriteCall("content"))
+			milliseconds = getMilliseconds() - start
+		}
+		return milliseconds
+	}
+	var files []*os.File
 	for index := range mappingCount {
 		path := c.GetMount(0, fmt.Sprint(index))
 		testfs.WriteFile(t, path, "x")
-		require.NoError(t, testfs.CopyInKernel(make([]byte, 1), testfs.MapFile(t, testfs.OpenFile(t, path, os.O_RDWR), 1, unix.MAP_SHARED)))
+		files = append(files, testfs.OpenFile(t, path, os.O_RDWR))
 	}
-	knownbug.ExpectViolation(t, "E328", symptomCost, checkCost("ms of processor time", measureWrites(), 2*baseline+20))
+	maxMilliseconds := 2*measureWrites(math.MaxInt) + 20
+	for _, file := range files {
+		require.NoError(t, testfs.CopyInKernel(make([]byte, 1), testfs.MapFile(t, file, 1, unix.MAP_SHARED)))
+	}
+	defer c.GetNode(0).Kill() // Each close would check all mappings.
+	knownbug.ExpectViolation(t, "E328", symptomCost, checkCost("ms of processor time", measureWrites(maxMilliseconds), maxMilliseconds))
 }

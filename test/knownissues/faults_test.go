@@ -2,6 +2,7 @@ package knownissues
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -146,4 +147,23 @@ func TestCrashReleasesTheQuotaOfMappedHoles(t *testing.T) {
 		violation = fmt.Errorf("%d bytes are charged for a file without data", byteCount)
 	}
 	knownbug.ExpectViolation(t, "E331", "are charged", violation)
+}
+
+// A database without advisory locks keeps running after a fence, and builds its next changes on what it reads.
+func TestFencedNodeDoesNotReadWhatItsLostWriteHadReplaced(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectViolationInAttempts(t, "L308", `has "old"`, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		node, path := c.GetNode(0), c.GetMount(0, "table")
+		testfs.WriteFile(t, path, "old")
+		testfs.OpenInProcess(t, path, os.O_RDWR).Require(newWriteCall("new"))
+		node.Pause()
+		c.Run("fence", node.Name).RequireSuccess(t)
+		node.Resume()
+		testfs.WaitForService(t, c.GetMount(0))
+		if err := checkContent(path, "new"); !errors.Is(err, unix.EIO) {
+			return err
+		}
+		return nil
+	})
 }

@@ -23,7 +23,7 @@ func (c cluster) checkContentAfterCrash(name, expected string) error {
 func TestCrashKeepsAClosedOutputThatAnIdleChildHasInherited(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
-	knownbug.ExpectViolationInAttempts(t, "E300", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+	knownbug.ExpectViolationInAttempts(t, "E103", symptomEIO, maxAttemptCount, func(t *testing.T) error {
 		c := startCluster(t, 2)
 		// The child exits after the shell.
 		require.Empty(t, testfs.StartShell(t, c.GetMount(0)).Execute(`cd "$1"; perl -e 'open(my $output, ">", "out") or die;

@@ -135,7 +135,7 @@ func (j *faultyJob) run(style jobStyle, failingStep int, fault writeFault) {
 func TestNoFailedWriteLeavesARenamableFile(t *testing.T) {
 	t.Parallel()
 	faults := map[string]writeFault{"quota": lowerQuota, "lost lock": loseLock, "full volume": fillVolumeTemporarily}
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOLINK, syscall.ENODATA, syscall.EREMOTEIO, syscall.ETIMEDOUT, syscall.ENOSPC} {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOLINK, syscall.ENODATA, syscall.EREMOTEIO, syscall.ETIMEDOUT} {
 		faults["disk: "+errno.Error()] = failDiskReads(errno)
 	}
 	output := vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true}

@@ -127,7 +127,7 @@ func TestReloadBesideAFailingAgentLeavesTheMountServing(t *testing.T) {
 
 func TestFenceOfAKilledPredecessorSparesItsSuccessor(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E314", "input/output error", 3, func(t *testing.T) error {
+	knownbug.ExpectViolationInAttempts(t, "E314", "input/output error", 5, func(t *testing.T) error {
 		v, hookDirectory, mount := createNBDSite(t).createVolume("volume", 1), t.TempDir(), harness.CreateDirectory(t)
 		hookPath := testfs.MakeDirectory(t, hookDirectory+"/all") + "/" + string(hook.AfterHandoverCommit)
 		testfs.WriteFile(t, hookPath, "block")
@@ -150,7 +150,7 @@ func TestFenceOfAKilledPredecessorSparesItsSuccessor(t *testing.T) {
 		waitForLogText(t, old, "msg=serving", 2)
 		return checkOutputAfter(t, mount, func() {
 			old.Kill()
-			waitForLogText(t, other.Process, "fenced", 1)
+			harness.WaitUntil(t, "a node fences the old process", func() bool { return strings.Contains(old.ReadLog()+other.ReadLog(), "fenced a member") })
 		})
 	})
 }

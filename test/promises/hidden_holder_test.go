@@ -175,3 +175,18 @@ func TestReceiverOfALockAfterACrashChangesNothing(t *testing.T) {
 		return nil
 	})
 }
+
+func TestHolderWithItsDescriptorInARingChangesNothing(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		holder := startHiddenHolder(t, cluster, fmt.Sprintf(`
+descriptor, register_files = os.open(mount + "/lock", os.O_RDONLY), 2
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+ring = libc.syscall(%d, 4, ctypes.create_string_buffer(120))
+assert libc.syscall(%d, ring, register_files, ctypes.byref(ctypes.c_int(descriptor)), 1) == 0
+os.close(descriptor)
+change()`, unix.SYS_IO_URING_SETUP, unix.SYS_IO_URING_REGISTER))
+		loseLocks()
+		harness.WaitUntil(t, "a change by another process", func() bool { return unix.Mkdir(cluster.GetMount(0, "beside"), 0o755) == nil })
+		require.Equal(t, "Input/output error", holder.Execute(""))
+	})
+}

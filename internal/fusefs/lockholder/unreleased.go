@@ -106,7 +106,7 @@ func (k *Killer) findOpenFile(files []mountstate.File, isSelected func(mountstat
 	return nil
 }
 
-// findQueuedLock returns one of files whose lock process has requested, if the queue of one of its sockets may have that description.
+// findQueuedLock returns one of files whose lock process has requested, if one of its sockets or io_uring instances may have that description.
 func findQueuedLock(process uint32, files []mountstate.File) (*mountstate.File, error) {
 	for index := range files {
 		if !files[index].IsDescriptionTheOwner {

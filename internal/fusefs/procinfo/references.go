@@ -127,7 +127,8 @@ func (r *Reader) selectFilesOnDevice(candidates []OpenFile, device uint64) (file
 	return files, nil
 }
 
-// HasQueuedDescriptors reports whether a Unix socket of process has descriptors that have been sent and not yet received.
+// HasQueuedDescriptors reports whether a Unix socket of process has descriptors that have been sent and not yet received,
+// or an io_uring instance of it has registered files. No table shows either.
 func (r *Reader) HasQueuedDescriptors(process uint32) (isFound bool, _ error) {
 	err := r.visitDescriptorTables(process, func(thread uint32, descriptors []uint32) error {
 		for index := 0; index < len(descriptors) && !isFound; index++ {
@@ -136,7 +137,8 @@ func (r *Reader) HasQueuedDescriptors(process uint32) (isFound bool, _ error) {
 				return err
 			}
 			queuedCount, _ := parseField(info, "scm_fds", "%d")
-			isFound = queuedCount > 0
+			registeredCount, _ := parseField(info, "UserFiles", "%d")
+			isFound = queuedCount > 0 || registeredCount > 0
 		}
 		return nil
 	})

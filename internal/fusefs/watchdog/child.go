@@ -56,6 +56,9 @@ type child struct {
 	volume     Volume
 	// nodeClosed is closed once no thread of the node can read a request.
 	nodeClosed chan struct{}
+	// freezing is held during freezeUsers, which ends once exiting is closed.
+	freezing sync.Mutex
+	exiting  chan struct{}
 }
 
 func runChild(statePath string) error {
@@ -63,7 +66,7 @@ func runChild(statePath string) error {
 	if err != nil {
 		return err
 	}
-	c := child{connection: transport.NewClone(connectionDescriptor), state: state, nodeClosed: make(chan struct{})}
+	c := child{connection: transport.NewClone(connectionDescriptor), state: state, nodeClosed: make(chan struct{}), exiting: make(chan struct{})}
 	if err := json.NewDecoder(os.Stdin).Decode(&c.volume); err != nil {
 		return err
 	}
@@ -86,6 +89,7 @@ func runChild(statePath string) error {
 		}
 	}()
 	defer waitForStoppedCalls()
+	defer c.resumeUsers()
 	c.watchValidity(nodeLifetime)
 	if !state.TryReclaim() {
 		state.Discard()

@@ -40,9 +40,13 @@ type freezer struct {
 
 // freezeUsers stops the processes that have a file of backlog open or mapped, unless the node's locks are valid before that. They resume when dropped is closed.
 func (c *child) freezeUsers(backlog *backlog, dropped <-chan struct{}) {
+	c.freezing.Lock()
+	defer c.freezing.Unlock()
 	waitWhileNeeded := func(delay time.Duration) (isNeeded bool) {
 		select {
 		case <-dropped:
+			return false
+		case <-c.exiting:
 			return false
 		case <-time.After(delay):
 			return true
@@ -67,6 +71,12 @@ func (c *child) freezeUsers(backlog *backlog, dropped <-chan struct{}) {
 	f.freezing.Lock()
 	defer f.freezing.Unlock()
 	c.state.NoteFreeze(false)
+}
+
+// resumeUsers precedes the exit, which ends no SIGSTOP. It keeps the mutex, so that no later freeze starts.
+func (c *child) resumeUsers() {
+	close(c.exiting)
+	c.freezing.Lock()
 }
 
 func (f *freezer) inspectProcesses(ctx context.Context, inodes map[uint64]bool) {

@@ -31,7 +31,7 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 	c.state.FinishSizeRaise()
 	c.state.NoteFreeze(false)
 	var handledValidUntil time.Duration
-	var raising, freezing sync.Mutex
+	var raising sync.Mutex
 	for delay := validityPollInterval; wait.Sleep(nodeLifetime, delay) == nil; {
 		validUntil := c.state.GetValidUntil()
 		remaining := validUntil - wait.GetBootTime()
@@ -57,11 +57,7 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 			}
 			drops.Wait()
 		}()
-		go func() {
-			freezing.Lock()
-			defer freezing.Unlock()
-			c.freezeUsers(backlog, dropped)
-		}()
+		go c.freezeUsers(backlog, dropped)
 		go func() {
 			raising.Lock()
 			defer raising.Unlock()

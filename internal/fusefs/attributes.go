@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
@@ -222,11 +223,18 @@ func (o *operations) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, de
 	var names strings.Builder
 	caller := permission.NewCaller(o.server.proc, header.Caller)
 	for _, xattr := range xattrs {
-		if caller.MayListXattr(xattr.Name) {
+		if caller.MayListXattr(xattr.Name) || (header.Uid == 0 && o.isKernelsOwnListing(interruption(cancel), header.Pid)) {
 			names.WriteString(xattr.Name + "\x00")
 		}
 	}
 	return copyXattrReply(destination, names.String())
+}
+
+// isKernelsOwnListing reports whether the kernel lists attributes within another call of thread. A copy-up of overlayfs does that with the
+// credentials of its mounter.
+func (o *operations) isKernelsOwnListing(ctx context.Context, thread uint32) bool {
+	call, isKnown := o.server.proc.ReadCall(ctx, thread)
+	return isKnown && !call.Is32Bit && !slices.Contains([]uint64{unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR, unix.SYS_LISTXATTRAT}, call.Number)
 }
 
 func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {

@@ -76,12 +76,12 @@ func (o *operations) forgetReportedSize(file *openFile, thread uint32) {
 
 // noteFailedRead follows the failure of a READ with err. Only a call of the read family is known to return the error of its first request.
 func (o *operations) noteFailedRead(ctx context.Context, in *fuse.ReadIn, err error) {
-	if errors.Is(err, kv.ErrFenced) && !o.files.get(in.Fh).IsAtKnownEnd(in.Offset) {
+	if file := o.files.get(in.Fh); (errors.Is(err, kv.ErrFenced) || file.HasFailed()) && !file.IsAtKnownEnd(in.Offset) {
 		readfailure.SignalReader(ctx, o.server.proc, in)
 	} else if !errors.Is(err, vfs.ErrIncompleteFile) {
 		return
 	} else if call, _ := o.server.proc.ReadCall(ctx, in.Pid); call.IsRead() {
-		o.files.get(in.Fh).NoteFailedReadCall(in.Offset)
+		file.NoteFailedReadCall(in.Offset)
 	}
 }
 

@@ -242,7 +242,7 @@ func (s *Server) scheduleInterrupt(unique uint64, remaining time.Duration, wasUn
 		isUnhealthy := s.operations.fs.CheckHealth() != nil
 		isDue := remaining <= interruptDelay || (wasUnhealthy && isUnhealthy)
 		if thread, opcode, _ := s.device.FindCaller(unique); isDue && needsFatalSignal(opcode) && !dcache.IsOwnThread(thread) {
-			isDue, remaining = s.isEndedBySignal(thread), 2*interruptDelay
+			isDue, remaining = s.isEndedBySignal(thread) || (opcode != transport.OpWrite && s.proc.HasPendingFatalSignal(thread)), 2*interruptDelay
 		}
 		if s.device.Interrupt(unique, func(uint32) bool { return isDue }) && !isDue {
 			s.scheduleInterrupt(unique, remaining-interruptDelay, isUnhealthy)

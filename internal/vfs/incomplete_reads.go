@@ -81,6 +81,9 @@ func (h *Handle) limitRead(ctx context.Context, offset uint64, length, requested
 // returned the error, the handle can read the bytes that were saved after a stat.
 func (h *Handle) NoteFailedReadCall(offset uint64) { h.reportedEnd.NoteFailedCall(offset) }
 
+// HasFailed reports whether every call on h fails, as after the loss of any process's advisory lock of its file.
+func (h *Handle) HasFailed() bool { return h.getFailure() != nil }
+
 // IsAtKnownEnd reports whether offset is the size of the last version that this node has seen, and no writer has left that unfinished.
 func (h *Handle) IsAtKnownEnd(offset uint64) bool {
 	record := h.inode.GetRecord()

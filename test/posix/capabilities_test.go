@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -51,4 +53,28 @@ func TestChecksWithoutALookup(t *testing.T) {
 			requireMode(t, b+"/f", expected.mode)
 		}
 	})
+}
+
+func TestCopyUpForRootWithoutCapabilitiesKeepsTrustedAttributes(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	lower, directory := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}).GetMount(0), t.TempDir()
+	testfs.WriteFile(t, lower+"/f", "data")
+	require.NoError(t, unix.Setxattr(lower+"/f", "trusted.name", []byte("value"), 0))
+	testfs.RunScript(t, directory, "mkdir upper work merged")
+	require.NoError(t, unix.Mount("overlay", directory+"/merged", "overlay", 0, fmt.Sprintf("lowerdir=%s,upperdir=%s/upper,workdir=%[2]s/work", lower, directory)))
+	defer func() { require.NoError(t, unix.Unmount(directory+"/merged", unix.MNT_DETACH)) }()
+	require.NoError(t, testfs.Credentials{}.RunCall(func() error { return unix.Chmod(directory+"/merged/f", 0o600) }))
+	_, err := unix.Getxattr(directory+"/upper/f", "trusted.name", nil)
+	require.NoError(t, err)
+}
+
+func TestChownWithoutIDsClearsSetuid(t *testing.T) {
+	path := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}).GetMount(0, "file")
+	testfs.WriteFile(t, path, "data")
+	require.NoError(t, errors.Join(unix.Chmod(path, 0o4755), unix.Chown(path, -1, -1)))
+	var violation error
+	if testfs.GetStat(t, path).Mode&unix.S_ISUID != 0 {
+		violation = errors.New("the setuid bit remains")
+	}
+	knownbug.ExpectViolation(t, "W25", "remains", violation)
 }

@@ -1,14 +1,18 @@
 package posix
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -74,5 +78,42 @@ func TestFilesOfTwoNodesDifferInTheLowBitsOfTheirInodeNumbers(t *testing.T) {
 			require.Empty(t, paths[uint32(stat.Ino)], "the same bits as %s", path)
 			paths[uint32(stat.Ino)] = path
 		}
+	})
+}
+
+func TestTargetStaysOlderThanAnInputThatChangesAfterItsLastWrite(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	var violations []error
+	for index := range 3 { // The periodic publication can precede the read.
+		target := fmt.Sprint("target", index)
+		writer := testfs.OpenFile(t, cluster.GetMount(0, target), unix.O_WRONLY|unix.O_CREAT)
+		_, err := writer.WriteString("data")
+		require.NoError(t, err)
+		testfs.WriteFile(t, cluster.GetMount(0, "input"), target)
+		_, err = os.ReadFile(cluster.GetMount(1, target))
+		require.NoError(t, errors.Join(err, writer.Close()))
+		targetTime, _ := readTimes(t, cluster.GetMount(1, target))
+		if inputTime, _ := readTimes(t, cluster.GetMount(1, "input")); targetTime > inputTime {
+			violations = append(violations, errors.New("the target is newer than its input"))
+		}
+	}
+	knownbug.ExpectViolation(t, "W23", "newer than its input", errors.Join(violations...))
+}
+
+func TestWriteThatASnapshotHasMissedGetsALaterTime(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_WRONLY|unix.O_CREAT)
+	knownbug.ExpectViolationInAttempts(t, "W24", "precedes the snapshot", 5, func(t *testing.T) error {
+		name := filepath.Base(t.Name())
+		writer.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, name), Flags: unix.O_WRONLY | unix.O_CREAT})
+		writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("data")})
+		start := time.Now()
+		cluster.Run("snapshot", "create", name).RequireSuccess(t)
+		isBuffered := time.Since(start) < 4*time.Second // The node publishes a buffer after 5 s.
+		writer.Require(testfs.Call{Operation: testfs.Close})
+		if _, changeTime := readTimes(t, cluster.GetMount(0, name)); isBuffered && changeTime < start.UnixNano() {
+			return errors.New("the ctime precedes the snapshot that lacks the write")
+		}
+		return nil
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -79,6 +80,7 @@ func TestReadThatFailsWithinAFileEndsItsProgram(t *testing.T) {
 				lineCopier + " 1 | wc -l; (exit ${PIPESTATUS[0]})": sigbusStatus,
 				"trap '' BUS; " + lineCopier + " 1 > /dev/null":    "0",
 			}
+			jobs["unshare --pid --fork "+lineCopier+" 1 > /dev/null || (exit 99)"] = "99" // The init of a container gets SIGKILL.
 			var resumes []func()
 			results := map[string]func() []string{}
 			for script := range jobs {
@@ -114,4 +116,16 @@ func TestFailedFirstReadEndsItsProgram(t *testing.T) {
 		violation = errors.New("the program has succeeded without a line")
 	}
 	knownbug.ExpectViolation(t, "W22", "without a line", violation)
+}
+
+func TestReadAfterAnotherProcessHasLostItsLockEndsItsProgram(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "input"), strings.Repeat("line\n", inputLineCount))
+	testfs.OpenInProcess(t, cluster.GetMount(0, "input"), unix.O_RDONLY).Require(flockCall)
+	resume, waitForFields := startReadingJob(t, lineCopier+" 1 > /dev/null", cluster.GetMount(0, "input"))
+	fenceLockHolder(t, cluster, "input")
+	resume()
+	require.Equal(t, []string{sigbusStatus}, waitForFields())
 }

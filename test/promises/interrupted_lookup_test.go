@@ -45,3 +45,16 @@ func TestHandledSignalHidesNoFileWithoutAQuorum(t *testing.T) {
 	calls.Wait()
 	require.NoError(t, file.Close())
 }
+
+// The kernel adds no SIGKILL for a signal that dumps core.
+func TestCoreSignalEndsALookupWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	cluster.GetReplica(0).Pause()
+	defer cluster.GetReplica(0).Resume()
+	time.Sleep(validityTimeout)
+	caller := harness.StartProgram(t, nil, "sh", "-c", `ulimit -c 0; exec stat "$0"`, cluster.GetMount(0, "file"))
+	time.Sleep(time.Second)
+	require.NoError(t, caller.Signal(unix.SIGXCPU))
+	harness.WaitUntil(t, "the exit of the caller", func() bool { return !caller.IsAlive() })
+}

@@ -55,6 +55,28 @@ func (r *Reader) IsFatalSignalNext(thread uint32) bool {
 	return state.threadCount == 1 && state.threadPending != 0 && state.threadPending&^fatal == 0
 }
 
+// HasPendingFatalSignal reports whether thread ends its process before its call returns to the program. A handler can run first.
+func (r *Reader) HasPendingFatalSignal(thread uint32) bool {
+	state := r.readSignalState(thread)
+	return (state.threadPending|state.processPending)&state.fatal != 0
+}
+
+// SelectFaultSignal returns the signal that acts on the process of thread as signal does after a fault. The kernel discards a signal that
+// the init of a container neither handles nor ignores. The result is 0 for the init of this namespace, whose end would stop the machine.
+func (r *Reader) SelectFaultSignal(thread uint32, signal unix.Signal) unix.Signal {
+	status, _ := r.readThreadFile(thread, "status")
+	process, _ := parseField(status, "Tgid", "%d")
+	caught, _ := parseField(status, "SigCgt", "%x")
+	ignored, _ := parseField(status, "SigIgn", "%x")
+	switch {
+	case process <= 1:
+		return 0
+	case (caught|ignored)&(1<<(signal-1)) == 0 && r.isInit(uint32(process)):
+		return unix.SIGKILL
+	}
+	return signal
+}
+
 // ForwardFatalSignal repeats a fatal signal that is pending for the process of thread, and that thread does not block.
 // The receivers are the other threads that do not block it, which can deliver it while thread waits. In a process
 // without other threads it is thread itself, for IsFatalSignalNext. The process could have ended on that signal's arrival.

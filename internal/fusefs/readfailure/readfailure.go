@@ -29,11 +29,14 @@ func SignalReader(ctx context.Context, proc *procinfo.Reader, in *fuse.ReadIn) {
 	} else if proc.IsKilled(in.Pid) {
 		return
 	}
-	name := proc.ReadName(in.Pid)
+	name, signal := proc.ReadName(in.Pid), proc.SelectFaultSignal(in.Pid, unix.SIGBUS)
+	if signal == 0 {
+		return
+	}
 	// The kernel prefers that thread, and selects another if it blocks the signal.
-	if err := unix.Kill(int(in.Pid), unix.SIGBUS); err != nil {
+	if err := unix.Kill(int(in.Pid), signal); err != nil {
 		slog.Error("cannot signal a process whose read fails", "pid", in.Pid, "name", name, "inode", in.NodeId, "error", err)
 	} else {
-		slog.Warn("sent SIGBUS to a process whose read fails within a file", "pid", in.Pid, "name", name, "inode", in.NodeId, "offset", in.Offset)
+		slog.Warn("signalled a process whose read fails within a file", "signal", unix.SignalName(signal), "pid", in.Pid, "name", name, "inode", in.NodeId, "offset", in.Offset)
 	}
 }

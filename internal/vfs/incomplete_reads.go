@@ -156,17 +156,21 @@ func (n *inode) probeUntilLeaseLoss(ctx context.Context, s *session) (expired []
 	return expired, err
 }
 
-// hasFailedWriter reports whether the store records the end or the silence of another node that has an unfinished output.
-func (n *inode) hasFailedWriter(ctx context.Context, s *session) (bool, error) {
+// listFailedWriters returns the other nodes with an unfinished output whose end or silence the store records. It sends no probe, which
+// would fence a node that has only paused.
+func (n *inode) listFailedWriters(ctx context.Context, s *session) (failed []uint64, err error) {
 	for _, writer := range n.listOtherWriters(s, meta.NewFile) {
 		snapshot, err := s.Client.Read(ctx, kv.Get(meta.ClassAlive.Key(writer)), kv.Get(meta.ClassSilence.Key(writer)))
 		if err != nil {
-			return false, err
+			return nil, err
 		} else if !snapshot.Results[0].GetFirst().Exists() || meta.IsSilenceConfirmed(snapshot.Results[1].GetFirst()) {
-			return true, nil
+			failed = append(failed, writer)
 		}
 	}
-	return false, nil
+	if len(failed) > 0 { // Such a writer can have finished first.
+		_, err = s.fs.table.ReadPartialView(ctx, &n.Inode, 0, 0, false)
+	}
+	return failed, err
 }
 
 // CheckSeekToEnd returns ErrIncompleteFile in place of the size of an incomplete output. A handle that only writes or that appends gets the size.
@@ -217,12 +221,10 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 		return false, nil
 	}
 	var err error
-	needsProbe := file.Size <= n.GetRecord().SavedSize
-	if !needsProbe { // The size includes an unsaved byte, and a reader's open probes in time. But rsync opens no file whose size it has.
-		needsProbe, err = n.hasFailedWriter(ctx, s)
-	}
-	if needsProbe {
+	if file.Size <= n.GetRecord().SavedSize {
 		expired, err = n.probeUntilLeaseLoss(ctx, s)
+	} else { // The size includes an unsaved byte, and a reader's open probes in time. But rsync opens no file whose size it has.
+		expired, err = n.listFailedWriters(ctx, s)
 	}
 	if errors.Is(err, kv.ErrStoreFull) { // Nothing can show that the writer is alive, and a removal needs the stat.
 		return true, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -51,6 +52,23 @@ func TestStatAloneShowsTheFailedWriterOfUnsavedBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStatOfUnsavedBytesFencesNoPausedWriter(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_FENCE_GRACE=2m"}})
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_WRONLY|unix.O_CREAT)
+	writer.Require(newWriteCall([]byte("unsaved")))
+	harness.WaitUntil(t, "the publication", func() bool { return testfs.GetStat(t, cluster.GetMount(1, "output")).Size > 0 })
+	cluster.GetNode(0).Pause()
+	for range 10 {
+		time.Sleep(time.Second)
+		testfs.GetStat(t, cluster.GetMount(1, "output"))
+	}
+	cluster.GetNode(0).Resume()
+	writer.Require(newWriteCall([]byte(" rest")))
+	writer.Require(closeCall)
+	testfs.RequireContent(t, cluster.GetMount(1, "output"), "unsaved rest")
 }
 
 // compatStatSource calls stat64 of the i386 ABI for the file "output". Its exit code is the low byte of the size.

@@ -18,4 +18,5 @@ Two models each tested these fixes for 30 minutes.
 | `umount -f` between SQLite's store and its unlock loses that commit | Yes, with all earlier ones | Open (L22) |
 | After `leasefs down` no watchdog remains, so a reader gets no signal | Yes | Open (W22) |
 | After a stop, the watchdog also signals a reader at the end of its file | No | Kept: it does not know the size, and that descriptor is dead |
-| 171 of 1,872 calls differ from ext4 in a setuid or setgid bit, down from 234 | Yes | Open (W25), with root's shared append, which clears a setuid bit |
+| 171 of 1,872 calls differ from ext4 in a setuid or setgid bit, down from 234 | Yes | Open (W25) |
+| The watchdog stops processes that only have an `O_WRONLY` log open, beside another's dirty pages | Yes | Open (E64) |

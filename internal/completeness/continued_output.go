@@ -17,14 +17,17 @@ func (f *File) NoteWriterProcess(w *Writer, process uint32) {
 		} else if w.lastProcess != 0 && w.isWriteOnlyOutput() {
 			w.writeKind, w.hasSeenData = meta.Output, false
 		}
-		w.lastProcess = process
+		w.lastProcess, w.hasSeveralWriters = process, w.lastProcess != 0
 	})
 }
 
 // NoteData precedes the NoteWrite of a program's write.
 func (f *File) NoteData(w *Writer, offset uint64, data []byte) {
 	f.update(w, func() {
-		if w.isWriteOnlyOutput() {
+		if w.refusedChange != 0 && w.refusedChange != IdentifyWrite(data) {
+			f.noteIgnoredQuota(w)
+		}
+		if w.access.getKind() == meta.Output {
 			w.stream.noteWrite(offset, data, !w.hasSeenData, w.access.IsAppend)
 			w.hasSeenData = true
 		}
@@ -32,7 +35,7 @@ func (f *File) NoteData(w *Writer, offset uint64, data []byte) {
 }
 
 // continuesAfterClose reports whether a close that is not the last makes w unfinished again: samtools syncs before it exits, and the
-// next program of the shell adds to its output.
+// next program of the shell adds to its output. The other formats have an end marker.
 func (w *Writer) continuesAfterClose() bool {
-	return w.stream.Format != 0 && w.writeKind == meta.Output
+	return w.stream.Format == formatSAM && w.writeKind == meta.Output
 }

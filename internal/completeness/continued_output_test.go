@@ -2,12 +2,14 @@ package completeness_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // writeData is a write of data at the end of the file.
@@ -27,8 +29,27 @@ func writeBack(hasExclusiveLock bool) step {
 	return func(n *node) { n.file.NoteWriteback(&n.writer, hasExclusiveLock); n.publish() }
 }
 
-func inherit(n *node)  { n.file.NoteInheritance(&n.writer, true) }
-func rename(n *node)   { n.file.NoteNewName(); n.commitIfDue() }
+func inherit(n *node)              { n.file.NoteInheritance(&n.writer, true) }
+func rename(n *node)               { n.file.NoteNewName(true); n.commitIfDue() }
+func link(n *node)                 { n.file.NoteNewName(false); n.commitIfDue() }
+func closeLastAsBystander(n *node) { n.close(true, false) }
+func emptyRemotely(n *node) {
+	completeness.Truncate(&n.record, 0, otherID)
+	n.file.NoteRemoteEmptying(n.file.CountWrites())
+	n.commitIfDue()
+}
+
+func exceedQuota(data string) step {
+	return func(n *node) {
+		n.file.NoteData(&n.writer, 0, []byte(data))
+		n.file.NoteWrite(&n.writer)
+		n.file.NoteQuotaRefusal(&n.writer, completeness.IdentifyWrite([]byte(data)))
+		n.commitIfDue()
+	}
+}
+
+func holdLock(n *node) { n.file.NoteWritingProcess(&n.writer, true) }
+
 func failFill(n *node) { n.file.NoteFailedFill(&n.writer) }
 
 // reopenBesideOtherWriter opens for appending while the record has the entry of another node.
@@ -79,47 +100,61 @@ func TestOnlyTheWriterFinishesItsFile(t *testing.T) {
 		steps  []step
 		kind   meta.WriterKind
 	}{
-		"SAM header":                      {create, []step{samHeader, sync}, meta.Output},
-		"SAM header in pieces":            {create, []step{writeData("@HD\tV"), writeData("N:1.6\n"), sync}, meta.Output},
-		"SAM header across a reload":      {create, []step{samHeader, reload, sync}, meta.Output},
-		"SAM header, closed":              {create, []step{samHeader, sync, closeLast}, meta.Finished},
-		"SAM record after the header":     {create, []step{samHeader, sync, samRecord}, meta.Output},
-		"SAM records, synced":             {create, []step{samHeader, sync, samRecord, sync}, meta.Finished},
-		"SAM records of one child":        {create, []step{samHeader, sync, samRecord, sync, closeCopy}, meta.Output},
-		"CRAM header":                     {create, []step{cramHeader, sync}, meta.Output},
-		"CRAM with its end":               {create, []step{cramHeader, sync, text, cramEnd, sync}, meta.Finished},
-		"BGZF synced in the middle":       {create, []step{bgzfBlock, sync, bgzfBlock, sync}, meta.Output},
-		"BGZF with its end":               {create, []step{bgzfBlock, sync, bgzfEnd, sync}, meta.Finished},
-		"BGZF inside another format":      {create, []step{text, bgzfBlock, sync}, meta.Finished},
-		"log synced once":                 {appendTo, []step{first, text, sync}, meta.Finished},
-		"log written after its sync":      {appendTo, []step{first, text, sync, first, text}, meta.Update},
-		"synced before the first write":   {create, []step{sync, first, text}, meta.Update},
-		"next program after a sync":       {create, []step{first, text, sync, closeCopy, second, text}, meta.Output},
-		"next program across a reload":    {create, []step{first, text, sync, reload, second, text}, meta.Output},
-		"next program that syncs":         {create, []step{first, text, sync, second, text, sync, text}, meta.Update},
-		"database of several processes":   {truncate, []step{first, text, sync, second, text}, meta.Update},
-		"recalled stores":                 {update, []step{fill, writeBack(false)}, meta.Update},
-		"recalled stores, synced":         {update, []step{fill, writeBack(false), sync}, meta.Finished},
-		"stores, renamed":                 {update, []step{fill, writeBack(false), rename}, meta.Finished},
-		"write and stores, renamed":       {update, []step{write, writeBack(false), rename}, meta.Update},
-		"recalled stores, closed":         {update, []step{fill, writeBack(false), closeLast, release}, meta.Finished},
-		"recalled stores under a lock":    {update, []step{lock, fill, writeBack(true)}, meta.Update},
-		"recalled stores after an unlock": {update, []step{lock, fill, unlock, writeBack(false)}, meta.Finished},
-		"SIGBUS after stores":             {update, []step{fill, failFill, writeBack(false), closeLast}, meta.Update},
-		"SIGBUS without a store":          {update, []step{fill, failFill, closeLast}, meta.Finished},
-		"SIGBUS in an output":             {truncate, []step{fill, failFill, closeLast}, meta.Output},
-		"inherited with O_CLOEXEC":        {truncate, []step{write, inherit, closeLast, tick, tick}, meta.Output},
-		"inherited and renamed":           {create, []step{write, closeLast, rename, tick, tick}, meta.Finished},
-		"inherited and renamed later":     {create, []step{write, closeLast, tick, tick, rename}, meta.Finished},
-		"renamed, then continued":         {create, []step{write, closeLast, rename, write}, meta.Output},
-		"continued, then renamed":         {create, []step{write, closeLast, write, rename}, meta.Output},
-		"emptied beside a dead writer":    {update, []step{reopenBesideOtherWriter, empty, write}, meta.Output},
-		"truncated beside a dead writer":  {update, []step{reopenBesideOtherWriter, truncateOnOpen, write}, meta.Output},
-		"late mark of a shared log":       {update, []step{reopenBesideOtherWriter, write, rewriteOnOtherNode, closeAfterCrash}, meta.Update},
-		"unused creating handle":          {createNew, []step{rewriteThroughOtherHandle}, meta.Finished},
-		"creating handle used later":      {createNew, []step{rewriteThroughOtherHandle, write}, meta.NewFile},
-		"creating handle used earlier":    {createNew, []step{write, rewriteThroughOtherHandle}, meta.NewFile},
-		"renamed before its close":        {create, []step{write, closeCopy, rename}, meta.Output},
+		"SAM header":                       {create, []step{samHeader, sync}, meta.Output},
+		"SAM header in pieces":             {create, []step{writeData("@HD\tV"), writeData("N:1.6\n"), sync}, meta.Output},
+		"SAM header across a reload":       {create, []step{samHeader, reload, sync}, meta.Output},
+		"SAM header, closed":               {create, []step{samHeader, sync, closeLast}, meta.Finished},
+		"SAM record after the header":      {create, []step{samHeader, sync, samRecord}, meta.Output},
+		"SAM records, synced":              {create, []step{samHeader, sync, samRecord, sync}, meta.Finished},
+		"SAM records of one child":         {create, []step{samHeader, sync, samRecord, sync, closeCopy}, meta.Output},
+		"CRAM header":                      {create, []step{cramHeader, sync}, meta.Output},
+		"CRAM header through O_RDWR":       {truncate, []step{cramHeader, sync}, meta.Output},
+		"CRAM 2.1 header":                  {create, []step{writeData("CRAM\x02\x01"), sync}, meta.Output},
+		"CRAM 2.1 with its end":            {create, []step{writeData("CRAM\x02\x01"), writeHex("0b000000ffffffff0fe0454f460000000001000001000606010001000100"), sync}, meta.Finished},
+		"CRAM with its end":                {create, []step{cramHeader, sync, text, cramEnd, sync}, meta.Finished},
+		"BGZF synced in the middle":        {create, []step{bgzfBlock, sync, bgzfBlock, sync}, meta.Output},
+		"BGZF with its end":                {create, []step{bgzfBlock, sync, bgzfEnd, sync}, meta.Finished},
+		"BGZF inside another format":       {create, []step{text, bgzfBlock, sync}, meta.Finished},
+		"log synced once":                  {appendTo, []step{first, text, sync}, meta.Finished},
+		"log written after its sync":       {appendTo, []step{first, text, sync, first, text}, meta.Update},
+		"synced before the first write":    {create, []step{sync, first, text}, meta.Update},
+		"next program after a sync":        {create, []step{first, text, sync, closeCopy, second, text}, meta.Output},
+		"next program across a reload":     {create, []step{first, text, sync, reload, second, text}, meta.Output},
+		"next program that syncs":          {create, []step{first, text, sync, second, text, sync, text}, meta.Update},
+		"database of several processes":    {truncate, []step{first, text, sync, second, text}, meta.Update},
+		"recalled stores":                  {update, []step{fill, writeBack(false)}, meta.Update},
+		"recalled stores, synced":          {update, []step{fill, writeBack(false), sync}, meta.Finished},
+		"stores, renamed":                  {update, []step{fill, writeBack(false), rename}, meta.Finished},
+		"write and stores, renamed":        {update, []step{write, writeBack(false), rename}, meta.Update},
+		"recalled stores, closed":          {update, []step{fill, writeBack(false), closeLast, release}, meta.Finished},
+		"recalled stores under a lock":     {update, []step{lock, fill, writeBack(true)}, meta.Update},
+		"recalled stores after an unlock":  {update, []step{lock, fill, unlock, writeBack(false)}, meta.Finished},
+		"SIGBUS after stores":              {update, []step{fill, failFill, writeBack(false), closeLast}, meta.Update},
+		"SIGBUS without a store":           {update, []step{fill, failFill, closeLast}, meta.Finished},
+		"SIGBUS in an output":              {truncate, []step{fill, failFill, closeLast}, meta.Output},
+		"inherited with O_CLOEXEC":         {truncate, []step{write, inherit, closeLast, tick, tick}, meta.Output},
+		"inherited and renamed":            {create, []step{write, closeLast, rename, tick, tick}, meta.Finished},
+		"inherited and renamed later":      {create, []step{write, closeLast, tick, tick, rename}, meta.Finished},
+		"renamed, then continued":          {create, []step{write, closeLast, rename, write}, meta.Output},
+		"continued, then renamed":          {create, []step{write, closeLast, write, rename}, meta.Output},
+		"emptied beside a dead writer":     {update, []step{reopenBesideOtherWriter, empty, write}, meta.Output},
+		"truncated beside a dead writer":   {update, []step{reopenBesideOtherWriter, truncateOnOpen, write}, meta.Output},
+		"late mark of a shared log":        {update, []step{reopenBesideOtherWriter, write, rewriteOnOtherNode, closeAfterCrash}, meta.Update},
+		"unused creating handle":           {createNew, []step{rewriteThroughOtherHandle, rename}, meta.Finished},
+		"creating handle of a coordinator": {createNew, []step{rename, rewriteThroughOtherHandle}, meta.NewFile},
+		"inherited and linked":             {create, []step{write, closeLast, tick, tick, link}, meta.Output},
+		"renamed beside a worker":          {create, []step{write, closeLastAsBystander, tick, tick, rename}, meta.Output},
+		"renamed beside a second writer":   {create, []step{first, write, second, write, closeLast, tick, tick, rename}, meta.Output},
+		"BGZF with its end, from a child":  {create, []step{bgzfBlock, bgzfEnd, sync, closeCopy}, meta.Finished},
+		"emptied by a retry":               {create, []step{write, publish, emptyRemotely}, meta.Finished},
+		"emptied, written after a crash":   {create, []step{write, publish, emptyRemotely, writeAfterCrash}, meta.Output},
+		"stopped at a quota":               {create, []step{text, exceedQuota("a"), exceedQuota("a"), closeLast}, meta.Update},
+		"quota ignored":                    {create, []step{text, exceedQuota("a"), exceedQuota("b"), closeLast}, meta.Output},
+		"gap at a quota":                   {create, []step{text, exceedQuota("a"), text, closeLast}, meta.Output},
+		"gap in a database's log":          {create, []step{holdLock, text, exceedQuota("a"), text, closeLast}, meta.Update},
+		"creating handle used later":       {createNew, []step{rewriteThroughOtherHandle, write}, meta.NewFile},
+		"creating handle used earlier":     {createNew, []step{write, rewriteThroughOtherHandle}, meta.NewFile},
+		"renamed before its close":         {create, []step{write, closeCopy, rename}, meta.Output},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := openFile(testCase.access)
@@ -129,4 +164,39 @@ func TestOnlyTheWriterFinishesItsFile(t *testing.T) {
 			require.Equal(t, testCase.kind, n.crash().LostWrites.Kind)
 		})
 	}
+}
+
+func TestLastWriteThatAQuotaRefusesFailsReaders(t *testing.T) {
+	n := openFile(create)
+	exceedQuota("last")(n)
+	n.closeLast()
+	var violation error
+	if _, isLimited := completeness.GetReadLimit(n.crash(), false); !isLimited {
+		violation = errors.New("the truncated output is readable")
+	}
+	knownbug.ExpectViolation(t, "W100", "is readable", violation)
+}
+
+func TestDatabaseThatMeetsAQuotaCanBeMoved(t *testing.T) {
+	n := openFile(update)
+	exceedQuota("page")(n)
+	n.closeLast()
+	knownbug.ExpectViolation(t, "E104", "file is incomplete", getRenameError(n))
+}
+
+// The kernel names the idle handle in the writeback.
+func TestIdleMappingLeavesAClosedFileUnmarked(t *testing.T) {
+	n := openFile(update)
+	var storing completeness.Writer
+	n.file.Open(&storing, update, false)
+	writeBack(false)(n)
+	n.file.Close(&storing)
+	knownbug.ExpectViolation(t, "E105", "file is incomplete", getRenameError(n.commitIfDue()))
+}
+
+func getRenameError(n *node) error {
+	if completeness.IsMarked(n.crash()) {
+		return completeness.ErrIncompleteFile
+	}
+	return nil
 }

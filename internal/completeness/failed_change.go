@@ -44,6 +44,33 @@ func (f *File) NoteRefusedChange(w *Writer, errno syscall.Errno) {
 	f.noteRefusal(w, errno)
 }
 
+// NoteQuotaRefusal is NoteRefusedChange for EDQUOT, which programs meet without any fault. The file has no gap yet, so it gets the mark
+// of an update: LevelDB takes a log that it cannot read for an empty one. Another write shows that the program ignores the error.
+func (f *File) NoteQuotaRefusal(w *Writer, change ChangeID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sparesReads := f.unstored.loss == 0 || f.unstored.totalLoss.sparesReads
+	if f.noteRefusal(w, syscall.EDQUOT); w.isActive && !w.recoversFromRefusal() {
+		w.refusedChange, f.unstored.totalLoss.sparesReads = change, sparesReads
+	}
+}
+
+// noteIgnoredQuota exempts the holder of an fcntl lock on any file, which is a database with checksums in its log.
+func (f *File) noteIgnoredQuota(w *Writer) {
+	if w.refusedChange = 0; !w.isLockHolder && w.writeKind > meta.Update && w.refusal != 0 {
+		f.addLoss(meta.ConfirmedLoss, w.writeKind)
+	}
+}
+
+// ForgetRefusal follows a truncation or an accept that has removed the mark of a refused write.
+func (f *File) ForgetRefusal(w *Writer) {
+	f.update(w, func() {
+		if f.unstored.loss == 0 {
+			w.refusal, w.refusedChange = 0, 0
+		}
+	})
+}
+
 func (f *File) noteRefusal(w *Writer, errno syscall.Errno) {
 	switch {
 	case !w.isActive && !w.hasFailedWithoutMark, w.recoversFromRefusal() && (w.isActive || errno != syscall.EIO):
@@ -93,13 +120,13 @@ func (f *File) markFailedChanges(w *Writer) (errno syscall.Errno) {
 		f.noteRefusal(w, syscall.EIO)
 	}
 	if errno = w.refusal; errno != 0 {
-		f.addLoss(meta.ConfirmedLoss, meta.Update)
+		w.hasUnsavedWrite = false
 	}
 	w.forgetFailedChanges()
 	return errno
 }
 
 func (w *Writer) forgetFailedChanges() {
-	w.refusal, w.unrepeated, w.hasFailedFill = 0, nil, false
+	w.refusal, w.refusedChange, w.unrepeated, w.hasFailedFill = 0, 0, nil, false
 	w.hasUnrepeated.Store(false)
 }

@@ -46,11 +46,16 @@ type Loss struct {
 	state meta.LossState
 	// kind is meta.Finished if the loss counts only for an incarnation with an entry.
 	kind meta.WriterKind
+	// sparesReads means that the mark is that of an update, whatever the entry.
+	sparesReads bool
 }
 
 // Mark gives record the mark of the loss, with the kind of the entry of incarnation. It reports whether it did.
 func (l Loss) Mark(record *meta.Inode, incarnation uint64) bool {
 	kind := max(limitForSharedLog(record, l.kind), GetEntry(record, incarnation))
+	if l.sparesReads {
+		kind = meta.Update
+	}
 	if l.state == meta.NoLoss || kind == meta.Finished {
 		return false
 	}
@@ -112,8 +117,8 @@ func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
 func (f *File) NoteEmptying(w *Writer) {
 	f.update(w, func() {
 		w.hasSeenOtherWriter = false // The truncation removes that entry, and ends a shared log.
+		w.stream, w.hasSeenData = HTSStream{}, false
 		if w.forgetFailedChanges(); w.access.IsWriteOnly {
-			w.stream, w.hasSeenData = HTSStream{}, false
 			w.access.Truncates = true
 			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
 		}
@@ -214,7 +219,7 @@ func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno)
 		if w.reopen(); isWriter && !isLast && w.continuesAfterClose() {
 			w.kind = meta.Output
 		}
-		if w.isPresumedClosed = isLast; isLast {
+		if w.isPresumedClosed = isLast && (isWriter || !w.hasWritten) && !w.hasSeveralWriters; isLast {
 			closedKind := w.kind
 			f.closeLast(w)
 			w.closedKind = closedKind
@@ -236,10 +241,9 @@ func (f *File) closeLast(w *Writer) {
 		f.noteRecovery(w)
 	}
 	w.finish()
-	for _, other := range f.writers { // A program has passed on the name from mkstemp(3), and left its descriptor open.
-		if w.hasWritten && other.kind == meta.NewFile && !other.hasWritten && !other.hasWritablePages {
-			other.finish()
-			f.reportExposure(other)
+	for _, other := range f.writers { // A program may have passed on the name from mkstemp(3), and left its descriptor open.
+		if w.hasWritten && other.kind == meta.NewFile && !other.hasWritten {
+			other.isPresumedClosed = true
 		}
 	}
 }
@@ -269,19 +273,49 @@ func (f *File) NoteInheritance(w *Writer, isInherited bool) {
 	f.update(w, func() { w.isInherited = isInherited })
 }
 
-// NoteNewName precedes a rename or link on this node, which confirms each presumed last close that no write has followed.
-// The remaining descriptors are then those of idle children. It also finishes the stores that it has written back.
-func (f *File) NoteNewName() (hasFinished bool) {
+// NoteNewName precedes a rename or link on this node, and finishes the stores that it has written back. A rename also confirms
+// each presumed last close that no write has followed. The remaining descriptors are then unused.
+func (f *File) NoteNewName(isRename bool) (hasFinished bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, w := range f.writers {
-		if (w.isPresumedClosed && !w.hasWritablePages && w.runningCloseCount == 0) || (w.hasOnlyStores && w.kind == meta.Update) {
+		if (isRename && w.isPresumedClosed && !w.hasWritablePages && w.runningCloseCount == 0) || (w.hasOnlyStores && w.kind == meta.Update) {
 			hasFinished = hasFinished || w.kind != meta.Finished
 			w.finish()
 		}
 	}
 	f.reportExposures()
 	return hasFinished
+}
+
+// CountWrites returns the argument for NoteRemoteEmptying.
+func (f *File) CountWrites() (count uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		count += w.writeCount + 1 // An open counts too.
+	}
+	return count
+}
+
+// NoteRemoteEmptying follows another node's truncation to 0, which has removed all writes that writeCount includes. Unless there are
+// later ones, the handles are finished until their next write, whose failure marks the file.
+func (f *File) NoteRemoteEmptying(writeCount uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		writeCount -= w.writeCount + 1
+	}
+	if writeCount != 0 {
+		return
+	}
+	for _, w := range f.writers {
+		if !w.hasWritablePages {
+			w.finish()
+		}
+	}
+	f.committedKind = meta.Finished
+	f.reportExposures()
 }
 
 // NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
@@ -348,7 +382,7 @@ func (f *File) NoteLoss(state meta.LossState) {
 }
 
 func (f *File) addLoss(state meta.LossState, kind meta.WriterKind) {
-	f.unstored.loss, f.unstored.totalLoss = f.nextEvent(), Loss{max(f.unstored.totalLoss.state, state), max(f.unstored.totalLoss.kind, kind)}
+	f.unstored.loss, f.unstored.totalLoss = f.nextEvent(), Loss{state: max(f.unstored.totalLoss.state, state), kind: max(f.unstored.totalLoss.kind, kind)}
 	f.hasLoss.Store(true)
 }
 
@@ -477,7 +511,7 @@ func (f *File) Apply(record *meta.Inode, incarnation uint64, leavesWrites bool) 
 		record.LostWrites.Kind = meta.Update
 		endUnusedLimit(record)
 	}
-	if !f.unstored.totalLoss.Mark(record, incarnation) && receipt.save != 0 {
+	if loss := f.unstored.totalLoss; (!loss.Mark(record, incarnation) || loss.sparesReads) && receipt.save != 0 {
 		Save(record)
 	}
 	noteAppender(record, f.getAppendingNode(), sharesLog)

@@ -18,12 +18,13 @@ type WriterState struct {
 	IsLockHolder, HasUnlockedWriter                       bool
 	CommitOffset                                          uint64
 	// Refusal is 0 from a release that knows only ENOSPC.
-	Refusal                                                   syscall.Errno
-	Unrepeated                                                []ChangeID
-	HasRequestedLock, HasFailedFill, HasFailedWithoutMark     bool
-	IsPresumedClosed, IsInherited, HasSeenData, HasOnlyStores bool
-	LastProcess                                               uint32
-	Stream                                                    HTSStream
+	Refusal                                                                      syscall.Errno
+	Unrepeated                                                                   []ChangeID
+	HasRequestedLock, HasFailedFill, HasFailedWithoutMark                        bool
+	IsPresumedClosed, IsInherited, HasSeenData, HasOnlyStores, HasSeveralWriters bool
+	RefusedChange                                                                ChangeID
+	LastProcess                                                                  uint32
+	Stream                                                                       HTSStream
 }
 
 // Export returns the state of w.
@@ -38,7 +39,7 @@ func (f *File) Export(w *Writer) WriterState {
 		Refusal: w.refusal, Unrepeated: slices.Clone(w.unrepeated),
 		HasRequestedLock: w.hasRequestedLock, HasFailedFill: w.hasFailedFill, HasFailedWithoutMark: w.hasFailedWithoutMark,
 		IsPresumedClosed: w.isPresumedClosed, IsInherited: w.isInherited, HasSeenData: w.hasSeenData, LastProcess: w.lastProcess, Stream: w.stream,
-		HasOnlyStores: w.hasOnlyStores,
+		HasOnlyStores: w.hasOnlyStores, HasSeveralWriters: w.hasSeveralWriters, RefusedChange: w.refusedChange,
 	}
 }
 
@@ -61,6 +62,7 @@ func (f *File) Import(w *Writer, state WriterState) {
 		}
 		w.isPresumedClosed, w.isInherited, w.hasSeenData = state.IsPresumedClosed, state.IsInherited, state.HasSeenData
 		w.lastProcess, w.stream, w.hasOnlyStores = state.LastProcess, state.Stream, state.HasOnlyStores
+		w.hasSeveralWriters, w.refusedChange = state.HasSeveralWriters, state.RefusedChange
 		w.hasUnrepeated.Store(len(w.unrepeated) > 0)
 		w.isLockHolder, w.hasUnlockedWriter = state.IsLockHolder, state.HasUnlockedWriter
 	})

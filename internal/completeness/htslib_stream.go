@@ -16,10 +16,12 @@ const (
 )
 
 const (
-	bgzfStart = "\x1f\x8b\x08\x04\x00\x00\x00\x00\x00\xff\x06\x00BC\x02\x00"
-	bgzfEnd   = bgzfStart + "\x1b\x00\x03\x00\x00\x00\x00\x00\x00\x00\x00\x00"
-	cramStart = "CRAM\x03"
-	cramEnd   = "\x0f\x00\x00\x00\xff\xff\xff\xff\x0f\xe0EOF\x00\x00\x00\x00\x01\x00\x05\xbd\xd9\x4f\x00\x01\x00\x06\x06\x01\x00\x01\x00\x01\x00\xee\x63\x01\x4b"
+	bgzfStart  = "\x1f\x8b\x08\x04\x00\x00\x00\x00\x00\xff\x06\x00BC\x02\x00"
+	bgzfEnd    = bgzfStart + "\x1b\x00\x03\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	cramStart  = "CRAM\x03"
+	cram2Start = "CRAM\x02\x01"
+	cram2End   = "\x0b\x00\x00\x00\xff\xff\xff\xff\x0f\xe0EOF\x00\x00\x00\x00\x01\x00\x00\x01\x00\x06\x06\x01\x00\x01\x00\x01\x00"
+	cramEnd    = "\x0f\x00\x00\x00\xff\xff\xff\xff\x0f\xe0EOF\x00\x00\x00\x00\x01\x00\x05\xbd\xd9\x4f\x00\x01\x00\x06\x06\x01\x00\x01\x00\x01\x00\xee\x63\x01\x4b"
 )
 
 // HTSStream follows the sequential writes through one handle. Its fields are exported for WriterState.
@@ -27,7 +29,7 @@ type HTSStream struct {
 	Format StreamFormat
 	// NextOffset is the end of the latest write.
 	NextOffset uint64
-	// Tail has the last bytes, enough for either end marker. It is unused for SAM.
+	// Tail has the last bytes, enough for each end marker. It is unused for SAM.
 	Tail [len(cramEnd)]byte
 	// IsInLine means that SAM text does not end with a newline, and IsInRecord that its last line is no header line.
 	IsInLine, IsInRecord bool
@@ -37,7 +39,7 @@ func detectFormat(data []byte) StreamFormat {
 	switch {
 	case bytes.HasPrefix(data, []byte(bgzfStart)):
 		return formatBGZF
-	case bytes.HasPrefix(data, []byte(cramStart)):
+	case bytes.HasPrefix(data, []byte(cramStart)), bytes.HasPrefix(data, []byte(cram2Start)):
 		return formatCRAM
 	case len(data) > 3 && data[0] == '@' && data[3] == '\t':
 		switch string(data[1:3]) {
@@ -76,7 +78,7 @@ func (s *HTSStream) lacksEnd() bool {
 	case formatBGZF:
 		return !bytes.HasSuffix(s.Tail[:], []byte(bgzfEnd))
 	case formatCRAM:
-		return string(s.Tail[:]) != cramEnd
+		return string(s.Tail[:]) != cramEnd && !bytes.HasSuffix(s.Tail[:], []byte(cram2End))
 	}
 	return false
 }

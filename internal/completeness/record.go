@@ -171,7 +171,7 @@ func MarkRevokedAppender(record *meta.Inode, incarnation uint64) {
 }
 
 // Truncate follows a truncation of record to size by incarnation. An empty file depends on no earlier write, so it loses its mark, and
-// the entries of other incarnations, which may be dead and not yet revoked. The caller asks those to restore their entries.
+// the entries of other incarnations, which may be dead and not yet revoked. The caller tells those; see File.NoteRemoteEmptying.
 func Truncate(record *meta.Inode, size, incarnation uint64) {
 	if size == 0 {
 		for _, writer := range record.UnfinishedWriters {

@@ -48,14 +48,18 @@ type Writer struct {
 	closedKind                   meta.WriterKind
 	closedTickCount              int
 	isReleased, hasWritablePages bool
-	// isPresumedClosed means that no write has followed a presumed last close. isInherited is from NoteInheritance.
+	// isPresumedClosed means that no write has followed a presumed last close by the only writer. isInherited is from NoteInheritance.
 	isPresumedClosed, isInherited bool
 	// hasOnlyStores means that only NoteWriteback has made the handle unfinished.
 	hasOnlyStores bool
 	// lastProcess is from NoteWriterProcess. hasSeenData means that stream has seen a write since that has changed.
-	lastProcess uint32
-	hasSeenData bool
-	stream      HTSStream
+	lastProcess       uint32
+	hasSeenData       bool
+	hasSeveralWriters bool
+	writeCount        uint64
+	// refusedChange, unless it is 0, has got EDQUOT, and no other write has followed.
+	refusedChange ChangeID
+	stream        HTSStream
 	// isUsed means that a change, close, sync or lock request has followed the open.
 	isUsed                      bool
 	hasWritten, hasUnsavedWrite bool
@@ -79,6 +83,7 @@ type Writer struct {
 }
 
 func (w *Writer) noteWrite() {
+	w.writeCount++
 	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isPresumedClosed, w.hasOnlyStores = true, true, true, false, false
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }

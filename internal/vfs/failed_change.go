@@ -34,6 +34,7 @@ func (h *Handle) reportFailedWrite(ctx context.Context, err error, data []byte, 
 			h.fail(err)
 		}
 		h.ReportFailedCall(completeness.IdentifyWrite(data), errno)
+		h.wasRefused.Store(true)
 		h.inode.storeLoss(ctx, h.fs.session.Load()) // Without an entry, no other node would ask for the mark.
 	}
 	if h.getFailure() != nil {
@@ -64,8 +65,21 @@ func (h *Handle) ReportFailedCall(change completeness.ChangeID, errno syscall.Er
 	case errno == syscall.EFBIG: // No version of the file can have that change.
 	case asksForAnotherCall || !change.IsWrite():
 		h.inode.completeness.NoteRepeatableFailure(&h.writer, change, errno)
+	case errno == syscall.EDQUOT:
+		h.inode.completeness.NoteQuotaRefusal(&h.writer, change)
 	default:
 		h.inode.completeness.NoteRefusedChange(&h.writer, errno)
+	}
+}
+
+// forgetAcceptedRefusal precedes a write or close. Without it, a log that was emptied or accepted would get its mark again.
+func (h *Handle) forgetAcceptedRefusal(ctx context.Context) {
+	if !h.wasRefused.Load() || h.inode.completeness.HasLoss() {
+		return
+	}
+	if record, err := h.fs.session.Load().getRecord(ctx, h.inode); err == nil && !completeness.IsMarked(record) {
+		h.inode.completeness.ForgetRefusal(&h.writer)
+		h.wasRefused.Store(false)
 	}
 }
 

@@ -167,3 +167,20 @@ func TestCloseReturnsTheErrnoOfARefusedWrite(t *testing.T) {
 		require.Equal(t, syscall.EDQUOT, vfs.GetErrno(output.Flush(t.Context(), 0)))
 	})
 }
+
+func TestCloseDoesNotMarkAnAcceptedFileAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		j, ctx := startFaultyJob(t), t.Context()
+		output := openFile(t, j.writer, j.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true})
+		removeQuota := lowerQuota(j)
+		writeUntilRefused(t, output, meta.ChunkSize, vfs.WriteOptions{}, syscall.EDQUOT)
+		removeQuota()
+		require.NoError(t, j.other.RemoveXattr(ctx, j.inode, meta.LostWritesXattr, nil))
+		time.Sleep(5 * time.Second)
+		writeByte(t, output, false)
+		require.NoError(t, output.Flush(ctx, 0))
+		output.Close()
+		require.NoError(t, renameLog(t, j.other))
+	})
+}

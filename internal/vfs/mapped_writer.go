@@ -70,7 +70,7 @@ func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) erro
 			return err
 		}
 	}
-	if !n.completeness.NoteNewName() {
+	if !n.completeness.NoteNewName(true) {
 		return nil
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)

@@ -23,9 +23,9 @@ type publication struct {
 	awaitedAppends, awaitedWriters, awaitedStores []uint64
 }
 
-func (t *publication) WaitForWriters(cached *metacache.Inode) error {
+func (t *publication) WaitForWriters(cached *metacache.Inode, isRename bool) error {
 	n := getInode(cached)
-	n.completeness.NoteNewName()
+	n.completeness.NoteNewName(isRename)
 	n.completeness.FinishReleased() // The edit of the record removes the entry.
 	if err := t.requirePublishedStores(n); err != nil {
 		return err

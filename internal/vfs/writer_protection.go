@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 )
@@ -43,12 +44,18 @@ func (s *session) requestEntries(n *inode, writers []uint64) {
 	_ = s.locks.RequestEntries(s.Lifetime, n.GetNumber(), writers) // After a failure, the next write restores the entry.
 }
 
-// restoreEntry serves requestEntries.
+// restoreEntry serves requestEntries. An idle writer has nothing left in the file, so its crash must not mark what a retry writes there.
 func (s *session) restoreEntry(ctx context.Context, n *inode) error {
 	if n.open.countWriters() == 0 {
 		return nil
-	} else if _, err := s.getRecord(ctx, n); err != nil {
+	}
+	writeCount := n.completeness.CountWrites()
+	isIdle := !n.open.hasHandle(func(h *Handle) bool { return h.runningWriteCount.Load() > 0 }) && !n.data.HasUnpublishedWrites()
+	record, err := s.getRecord(ctx, n)
+	if err != nil {
 		return err
+	} else if isIdle && completeness.GetEntry(record, s.ID) == meta.Finished && record.Writer != s.ID && !s.appender.IsRegistered(&n.appends) {
+		n.completeness.NoteRemoteEmptying(writeCount)
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-func TestRemoteTruncationKeepsTheEntryOfAnIdleWriter(t *testing.T) {
+func TestWriteThatFailsAfterARemoteTruncationMarksTheFile(t *testing.T) {
 	t.Parallel()
 	for name, truncate := range map[string]func(f *fencedWriter){
 		"by path": func(f *fencedWriter) {
@@ -33,10 +33,13 @@ func TestRemoteTruncationKeepsTheEntryOfAnIdleWriter(t *testing.T) {
 			require.NoError(f.t, f.handle.Flush(f.t.Context(), 0))
 			f.handle.Close() // The node of a readable handle is notified of each change.
 			time.Sleep(time.Minute)
-			writeByte(f.t, openFile(f.t, f.writer, f.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true}), false)
+			f.handle = openFile(f.t, f.writer, f.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true})
+			writeByte(f.t, f.handle, false)
 			truncate(f)
 			time.Sleep(time.Second)
 			f.partition()
+			require.NoError(f.t, openFile(f.t, f.renamer, f.inode, vfs.OpenOptions{}).Sync(f.t.Context()), "the idle writer has left a mark")
+			f.failPendingWrite(vfs.WriteOptions{})
 			require.ErrorIs(f.t, renameLog(f.t, f.renamer), vfs.ErrIncompleteFile)
 		})
 	}

@@ -19,7 +19,7 @@ func (ns *Namespace) Link(ctx context.Context, n *metacache.Inode, key metacache
 		if err := t.RequireAbsent(key); err != nil {
 			return err
 		}
-		if err := t.getPublication().WaitForWriters(n); err != nil {
+		if err := t.getPublication().WaitForWriters(n, false); err != nil {
 			return err
 		}
 		if !t.HasAnyTicket() {

@@ -31,7 +31,7 @@ type NotificationFilter interface {
 // Publication has the steps for a file that gets a new name, in their order. Each may end the attempt with kv.ErrConflict.
 type Publication interface {
 	// WaitForWriters covers this node's mapped pages, and the writes that other nodes have buffered.
-	WaitForWriters(n *metacache.Inode) error
+	WaitForWriters(n *metacache.Inode, isRename bool) error
 	// PublishBuffer publishes this node's buffered writes.
 	PublishBuffer(n *metacache.Inode) error
 	// WaitForSubscribers requires that the transaction has no ticket. It waits until all kernels have the size.

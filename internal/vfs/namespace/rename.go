@@ -49,7 +49,7 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 			if b.FileType == syscall.S_IFDIR {
 				err = t.requireCompleteTree(b.Inode.GetNumber())
 			} else {
-				err = t.getPublication().WaitForWriters(b.Inode)
+				err = t.getPublication().WaitForWriters(b.Inode, true)
 			}
 			if err != nil {
 				return err

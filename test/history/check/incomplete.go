@@ -41,12 +41,7 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 	})
 }
 
-// isFailedWrite reports whether o may have marked its file. After EDQUOT, only the close tells whether the operation got beyond
-// its create. A log exists already, and its descriptor can stay open.
-func isFailedWrite(o operation) bool {
-	writesNewFile := o.Workload == history.Durable || o.Workload == history.Archives
-	return o.Action == history.Write && o.HasFailed() && (o.Error != quotaExceeded || o.CloseError != "" || !writesNewFile)
-}
+func isFailedWrite(o operation) bool { return o.Action == history.Write && mayHaveFailedDescriptor(o) }
 
 // mayHaveFailedDescriptor is false after EDQUOT, unless the close of that descriptor has failed with another error.
 func mayHaveFailedDescriptor(o operation) bool {

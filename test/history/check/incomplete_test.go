@@ -22,6 +22,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	refusedWrite.Error = quotaExceeded
 	refusedAppend := record
 	refusedAppend.Error = quotaExceeded
+	refusedClose := refusedWrite
+	refusedClose.CloseError = quotaExceeded
 	unclosedWrite := refusedWrite
 	unclosedWrite.CloseError = "EIO"
 	for name, testCase := range map[string]struct {
@@ -31,7 +33,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 		"failed write":                 {[]operation{withFailure(write), read}, true},
 		"EDQUOT":                       {[]operation{refusedWrite, fault, read}, false},
 		"EDQUOT and a failed close":    {[]operation{unclosedWrite, read}, true},
-		"EDQUOT of a new log":          {[]operation{refusedAppend, logRead}, true},
+		"EDQUOT from the close too":    {[]operation{refusedClose, read}, false},
+		"EDQUOT of a new log":          {[]operation{refusedAppend, logRead}, false},
 		"EDQUOT of a shared log":       {[]operation{record, withNode(record, 1), record, refusedAppend, logRead}, false},
 		"acknowledged write":           {[]operation{write, fault, read}, false},
 		"failed write of another file": {[]operation{write, withFailure(newOperation(history.Durable, history.Write, "b")), read}, false},

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -36,6 +38,29 @@ func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
 		require.Equal(t, []string{"backup"}, testfs.ListNames(t, directory))
 
 		harness.Run(t, "store", "backup", path, "--endpoints", target).RequireSuccess(t)
+	})
+}
+
+func TestBackupOfSeveralVolumesIsReplaced(t *testing.T) {
+	runOnEachStore(t, func(t *testing.T, store string) {
+		cluster, directory := startSmallCluster(t, store), t.TempDir()
+		for _, name := range []string{"scratch", "genomics"} {
+			require.NoError(t, disk.CreateFile(directory+"/"+name, smallVolumeBytes, false))
+			harness.Run(t, "format", "--endpoints", cluster.GetState().Endpoints[0], "--volume", name, "--disk", directory+"/"+name).RequireSuccess(t)
+		}
+		for range 2 {
+			cluster.Run("store", "backup", directory+"/original").RequireSuccess(t)
+		}
+		if store != localcluster.StoreBuiltin {
+			return
+		}
+		cluster.Down()
+		defer restoreReplicas(t, cluster.GetState(), directory+"/original")()
+		cluster.Run("recover").RequireSuccess(t) // The other volumes still need a recovery.
+		cluster.Run("store", "backup", directory+"/original").RequireFailure(t, "is kept", "records a restore")
+		for range 2 {
+			cluster.Run("store", "backup", directory+"/restored").RequireSuccess(t)
+		}
 	})
 }
 

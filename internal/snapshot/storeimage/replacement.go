@@ -21,7 +21,7 @@ type savedVolume struct {
 }
 
 // CheckReplacement fails unless path is absent, an empty regular file, or a backup that replacement supersedes. For each
-// volume of that backup, replacement must have a later state that nodes can join.
+// volume of that backup, replacement must have a later state, which nodes can join unless both backups need recover.
 func CheckReplacement(path string, replacement *os.File) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -61,7 +61,7 @@ func (v *savedVolume) checkSuccessor(current *savedVolume) error {
 		return nil
 	case current == nil:
 		return meta.ErrNoVolume
-	case current.stateError != nil:
+	case current.stateError != nil && (!v.needsOnlyRecovery() || !current.needsOnlyRecovery()):
 		return current.stateError
 	case current.UUID != v.UUID:
 		return fmt.Errorf("the key store holds a different volume, %s", current.UUID)
@@ -69,6 +69,10 @@ func (v *savedVolume) checkSuccessor(current *savedVolume) error {
 		return fmt.Errorf("%w: it has generation %d, but the file has %d", meta.ErrStoreRestored, current.generation, v.generation)
 	}
 	return nil
+}
+
+func (v *savedVolume) needsOnlyRecovery() bool {
+	return errors.Is(v.stateError, meta.ErrStoreRestored) && v.CheckComplete() == nil
 }
 
 // readSavedVolumes returns the volumes of a backup by name.
@@ -83,7 +87,7 @@ func readSavedVolumes(file *os.File) (map[string]*savedVolume, error) {
 	for start := root + "/"; ; {
 		name, exists := "", false
 		err := reader.Scan(start, root+"0", func(key string, _ []byte, _ int64) bool { // "0" follows "/".
-			name, _, exists = strings.Cut(key[len(root)+1:], "/")
+			name, _, exists = strings.Cut(strings.Clone(key[len(root)+1:]), "/") // key is valid only during the visit.
 			return !exists
 		})
 		if err != nil || !exists {

@@ -96,6 +96,9 @@ func (identity Identity) HasInitiators() bool {
 	return err == nil
 }
 
+// ErrPeerKeyMissing means that the peer has another disk, or has not yet noticed a loss of the reservation.
+var ErrPeerKeyMissing = fmt.Errorf("%w: its reservation key is not listed", ErrPeerReportedOff)
+
 // CheckLivePeer also detects a clone that has the WWID of its original, or none. A rejoin skips that: after a loss of the
 // reservation, a peer whose path has stalled stays alive without a key.
 func (m *reservationMethod) CheckLivePeer(_ context.Context, peer Identity) error {
@@ -105,7 +108,7 @@ func (m *reservationMethod) CheckLivePeer(_ context.Context, peer Identity) erro
 	}
 	keys, err := m.readKeys()
 	if err == nil && !slices.Contains(keys, target.Key) {
-		return fmt.Errorf("%w: disk %q does not list its reservation key, and may be a clone or snapshot of that node's disk", ErrPeerReportedOff, m.device.Path())
+		return fmt.Errorf("%w, so disk %q may be a clone or snapshot of that node's disk", ErrPeerKeyMissing, m.device.Path())
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/fence"
@@ -35,6 +36,9 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 			continue
 		}
 		checkErr := checker.CheckLivePeer(ctx, member.FenceIdentity)
+		if errors.Is(checkErr, fence.ErrPeerKeyMissing) && isOnMembersDisk(ctx, config, checker, members) {
+			return nil
+		}
 		// A fence follows the end of the lease, so a member that is still alive was not fenced before the check.
 		timeout := time.Duration(0)
 		if errors.Is(checkErr, fence.ErrPeerReportedOff) {
@@ -54,6 +58,14 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// isOnMembersDisk reports whether this node continues a member's mount, or its disk lists the key of any running member.
+// A member without a key has then not yet noticed a loss of the reservation.
+func isOnMembersDisk(ctx context.Context, config Config, checker fence.LivePeerChecker, members []Member) bool {
+	return config.Predecessor != 0 || slices.ContainsFunc(members, func(member Member) bool {
+		return member.IsAlive && checker.CheckLivePeer(ctx, member.FenceIdentity) == nil
+	})
 }
 
 func waitForLeaseEnd(ctx context.Context, config Config, member Member, timeout time.Duration) (hasEnded bool, err error) {

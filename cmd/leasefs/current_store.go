@@ -29,8 +29,9 @@ func runWithCurrentStore(ctx context.Context, flags *volumeFlags, operation func
 }
 
 // checkNotSuperseded passes without a readable disk, because its callers also run on hosts without one, and during its outage.
+// It opens no NBD export, which serves one process at a time and can be that of a node.
 func (t volumeTarget) checkNotSuperseded(ctx context.Context, client *kv.Client) (err error) {
-	if t.Disk == "" {
+	if t.Disk == "" || disk.IsRemotePath(t.Disk) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)

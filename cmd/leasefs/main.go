@@ -45,7 +45,7 @@ func run(ctx context.Context) error {
 		if err := os.Setenv("PATH", cmp.Or(os.Getenv("PATH"), mountHelperPath)); err != nil {
 			return err
 		} else if isMountService(os.Args[1]) {
-			return startMountService(ctx, os.Args[1], arguments[len(arguments)-1])
+			return startMountService(ctx, os.Args[1], arguments[len(arguments)-1], os.Args[len(os.Args)-1])
 		}
 		os.Args = append([]string{"leasefs"}, arguments...)
 	}

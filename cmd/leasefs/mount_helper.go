@@ -28,10 +28,12 @@ func isMountService(source string) bool {
 	return strings.HasPrefix(source, "leasefs-mount@") && strings.HasSuffix(source, ".service")
 }
 
-// startMountService reserves mountPoint, and returns once service serves it or has failed.
-func startMountService(ctx context.Context, service, mountPoint string) error {
-	if err := node.ReserveMountPoint(mountPoint); err != nil {
-		return err
+// startMountService reserves mountPoint unless options has noreserve, and returns once service serves it or has failed.
+func startMountService(ctx context.Context, service, mountPoint, options string) error {
+	if !slices.Contains(strings.Split(options, ","), "noreserve") {
+		if err := node.ReserveMountPoint(mountPoint); err != nil {
+			return err
+		}
 	}
 	command := exec.CommandContext(ctx, "systemctl", "start", service)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr

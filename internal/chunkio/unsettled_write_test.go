@@ -87,3 +87,25 @@ func TestFailedWriteThatLandsAfterAnUnmountDamagesNoChunk(t *testing.T) {
 		knownbug.ExpectViolation(t, "L180", "checksum", err)
 	})
 }
+
+func TestFreeSpaceExcludesTheAreaOfAFailedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 2)
+		config := v.NewConfig(nil, nil)
+		config.Fence = &delayingTransport{Method: config.Fence}
+		member := v.Join(config)
+		allocator := alloc.NewAllocator(member, v.Volume)
+		abandoned, err := chunkio.NewWriter(member, allocator).Write(t.Context(), [][]byte{[]byte("abandoned")})
+		require.NoError(t, err)
+		allocator.FinishAllocation(abandoned)
+		time.Sleep(time.Minute)
+		require.NoError(t, alloc.NewMerger(member, v.Volume).MergeLogs(t.Context()))
+		usage, err := alloc.ReadUsage(t.Context(), member.Client)
+		require.NoError(t, err)
+		var violation error
+		if usage.RetainedBlocks == 0 {
+			violation = errors.New("the blocks of the kept area count as free")
+		}
+		knownbug.ExpectViolation(t, "E223", "count as free", violation)
+	})
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -60,6 +62,17 @@ func TestKeptMountHidesTheUnderlyingDirectoryAfterAFailedStart(t *testing.T) {
 			requireMountCount(t, mount, 1)
 		}
 	}
+}
+
+func TestStoppedNodeLeavesNoWritableMountPoint(t *testing.T) {
+	t.Parallel()
+	cluster, mount := harness.StartCluster(t, smallCluster), harness.CreateDirectory(t)
+	startMount(t, cluster, mount).Terminate()
+	var violation error
+	if os.WriteFile(mount+"/result", nil, 0o600) == nil {
+		violation = errors.New("the file was created in the underlying directory")
+	}
+	knownbug.ExpectViolation(t, "L220", "underlying directory", violation)
 }
 
 // expandMountUnit returns the shell command that systemd derives from the packaged unit for mount, with configDirectory as /etc/leasefs.

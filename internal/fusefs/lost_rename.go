@@ -26,30 +26,37 @@ func (o *operations) listDirectoriesAt(dentries ...nodeid.Entry) (directories []
 }
 
 // protectRenamedDentries returns the error for a RENAME of dentries that has failed with err, and that the kernel does not repeat.
-func (o *operations) protectRenamedDentries(ctx context.Context, header *fuse.InHeader, err error, dentries ...nodeid.Entry) error {
+// hasPrivateVictim means that the lookup of the target has already unhashed its dentry.
+func (o *operations) protectRenamedDentries(ctx context.Context, header *fuse.InHeader, err error, hasPrivateVictim bool, dentries ...nodeid.Entry) error {
 	isMissing := errors.Is(err, syscall.ENOENT)
-	if !isMissing && !errors.Is(err, errInterrupted) {
+	if !isMissing && !hasPrivateVictim && !errors.Is(err, errInterrupted) {
 		return err
 	}
 	directories, control := o.listDirectoriesAt(dentries...), o.newCallControl(ctx, header)
 	if len(directories) == 0 {
 		return err
 	}
-	// A descriptor can lead to a removed parent, in which no lookup fails the call.
-	if isMissing && !slices.ContainsFunc(dentries, func(dentry nodeid.Entry) bool {
-		parent, err := o.fs.GetAttributes(ctx, o.getInode(dentry.Parent))
-		return err != nil || parent.Links == 0
-	}) && control.tryRestart() {
-		return syscall.EBUSY
-	}
-	o.repairAfterLookup(ctx, header.Pid, directories, false)
-	control.tryReturnAfterTask(func() error {
+	repaired := make(chan error, 1)
+	control.inode = 0 // No later request may take a restart for its own.
+	control.onStop = func() {
 		ctx, cancel := context.WithTimeout(context.Background(), retry.MaxDelay)
 		defer cancel()
 		for _, directory := range directories {
-			_ = o.dentryRepairs.waitForDirectory(ctx, directory) // The call fails in any case.
+			_ = o.dentryRepairs.waitForDirectory(ctx, directory) // The rename has failed in any case.
 		}
-		return nil
-	})
+		repaired <- nil
+	}
+	// A descriptor can lead to a removed parent, in which no lookup fails the call.
+	isRestarted := isMissing && !slices.ContainsFunc(dentries, func(dentry nodeid.Entry) bool {
+		parent, err := o.fs.GetAttributes(ctx, o.getInode(dentry.Parent))
+		return err != nil || parent.Links == 0
+	}) && control.TryRestartAfter(repaired)
+	if !isRestarted || hasPrivateVictim {
+		o.repairAfterLookup(ctx, header.Pid, directories, false)
+	}
+	if isRestarted {
+		return syscall.EBUSY
+	}
+	control.TryReturnAfter(repaired)
 	return err
 }

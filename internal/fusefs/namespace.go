@@ -173,6 +173,7 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if mode == vfs.RenameExchange {
 		order.dentries = append(order.dentries, to)
 	}
+	hasPrivateVictim := o.retries.HasPrivateVictim(in.Pid)
 	err := o.runRemoval(cancel, in, removal{
 		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
@@ -193,7 +194,7 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if isCommitted {
 		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories, hasRenameLock)
 	} else {
-		err = o.protectRenamedDentries(interruption(cancel), in, err, from, to)
+		err = o.protectRenamedDentries(interruption(cancel), in, err, hasPrivateVictim, from, to)
 	}
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.

@@ -8,4 +8,6 @@ If either name is a directory, the RENAME now gets `ESTALE`, so that a lookup of
 That would never end if a descriptor leads to a removed parent, where no lookup fails the call. There, after `EINTR`, and for a retry that cannot be restarted, the error stays and the node hashes the dentries again.
 A caller that can be stopped waits for that, but other processes can see the gap (W12).
 
+The first version failed its test in emulated guests, where the first attempt stalls. The retry's lookup had then given the target a private node id, which unhashes it. That dentry is now hashed again too.
+
 Test: `TestRenameThatLosesARaceKeepsItsDentries`.

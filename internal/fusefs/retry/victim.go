@@ -61,3 +61,9 @@ func (p *Pending) GetRefusal(c Change) (victim uint64, err error) {
 	}
 	return check.inode, check.err
 }
+
+// HasPrivateVictim reports whether the retry of thread has given a directory a private node id.
+func (t *Table) HasPrivateVictim(thread uint32) bool {
+	p := t.byThread.Get(thread)
+	return p != nil && p.PrivateNode.Load() != 0
+}

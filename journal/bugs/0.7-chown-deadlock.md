@@ -18,7 +18,8 @@ Tests: `TestOwnerChangesBesideRenamesReturn` and `TestOwnerChangeWaitsForOtherKe
 ## The same cycle with changes of the size
 
 A search for siblings replaced `chown` in the tester's script with a truncation and with a synchronous write, beside a reader on the other node. Each deadlocked within 20 rounds. `fsync` holds the same lock.
-After 1 s these now continue their wait with the caller stopped. An `fsync` is restarted, so that a signal still gives `EINTR`. Test: `TestChangesOfTheSizeBesideRenamesReturn`.
+After 1 s these now continue their wait with the caller stopped. An `fsync` is restarted, so that a signal still gives `EINTR`. The first version restarted it without a limit, and a model tester starved it with appends beside a slow reader.
+It is now restarted once, and returns after a second stall (`TestFsyncReturnsBesideAppendsAndASlowReader`). Test: `TestChangesOfTheSizeBesideRenamesReturn`.
 
 By reading, the cycle remains if both callers cannot be stopped, or both are synchronous writes of several pieces (E120). An `EIO` after 20 s would end it, but would also fail an `fsync` that waits for a slow fence.
 The complete fix is at the recipient, which probes the lock because it does not know whether a reply from before the inode's eviction or a reload is outstanding.

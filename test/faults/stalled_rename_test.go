@@ -131,3 +131,34 @@ func TestStalledMoveOfADentryBlocksNoOtherRename(t *testing.T) {
 	allowCommit()
 	require.NoError(t, errors.Join(mkdir.wait(), stalled.wait(), others.wait()))
 }
+
+// Each notification of the reader outlasts the stall timeout, and the file has grown again by its end.
+func TestFsyncReturnsBesideAppendsAndASlowReader(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	writer, reader := c.nodes[0], c.nodes[1]
+	testfs.WriteFile(t, writer.getPath("log"), "line\n")
+	_, err := testfs.ReadDescriptor(testfs.OpenFile(t, reader.getPath("log"), os.O_RDONLY))
+	require.NoError(t, err)
+	descriptor := int(testfs.OpenFile(t, writer.getPath("log"), os.O_WRONLY|os.O_APPEND).Fd())
+	inodeNumber := meta.ClassInode.Key(testfs.GetStat(t, writer.getPath("log")).Ino)[1:]
+	endDelay := interceptName(reader, inodeNumber, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
+		time.Sleep(1200 * time.Millisecond)
+		return send(ctx)
+	})
+	defer endDelay()
+	appendLine := func() error {
+		time.Sleep(50 * time.Millisecond)
+		_, err := unix.Write(descriptor, []byte("line\n"))
+		return err
+	}
+	require.NoError(t, appendLine())
+	testfs.RepeatDuring(t, appendLine, func() error {
+		fsync := startCall(func() error { return unix.Fsync(descriptor) })
+		assert.True(t, fsync.hasReturned(time.Minute), "the fsync is restarted without a limit")
+		endDelay()
+		return fsync.wait()
+	})
+}

@@ -75,6 +75,8 @@ type callControl struct {
 	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
 	outcomes chan []<-chan error
 	restarts bool
+	// ignoresHandledSignals means that only a fatal signal ends the stop early.
+	ignoresHandledSignals bool
 	// onStop, unless it is nil, runs once the thread has stopped.
 	onStop func()
 }
@@ -183,7 +185,7 @@ func (c *callControl) waitForOutcome(ctx context.Context, outcome <-chan error) 
 			return ctx.Err()
 		case <-time.After(signalPollInterval):
 		}
-		if pendingTime += signalPollInterval; !c.proc.HasPendingSignal(c.thread) {
+		if pendingTime += signalPollInterval; !c.proc.HasPendingSignal(c.thread) || (c.ignoresHandledSignals && !c.proc.StoppedThreadHasFatalSignal(c.thread)) {
 			pendingTime = 0
 		}
 		if unhealthyTime += signalPollInterval; pendingTime == 0 || c.fs.CheckHealth() == nil {

@@ -58,16 +58,17 @@ func (o *operations) waitAfterCommit(ctx context.Context, cancel <-chan struct{}
 	}
 }
 
-// restartedSyncs has the threads whose last FSYNC was restarted.
-var restartedSyncs sparse.Map[uint32, *uint64]
+// tryDelaySyncReturn is tryReturnAfterTask for a synchronous write or an fsync whose data is saved, so a handled signal must not fail it.
+// Other calls are not stopped, because the pending stop would end a loop in the kernel, such as that of sendfile.
+func (o *operations) tryDelaySyncReturn(ctx context.Context, header *fuse.InHeader, task func() error) bool {
+	control := o.newCallControl(ctx, header)
+	control.ignoresHandledSignals = true
+	call, isKnown := control.readCall()
+	return isKnown && (call.IsWrite() || call.Number == unix.SYS_FSYNC || call.Number == unix.SYS_FDATASYNC) && control.tryReturnAfterTask(task)
+}
 
-// addSyncWaiter returns the context for an FSYNC. A stalled fsync is restarted after its wait, so that a signal gives EINTR. If it
-// stalls again, for later writes, it returns after that wait instead.
+// addSyncWaiter returns the context for an FSYNC.
 func (o *operations) addSyncWaiter(ctx context.Context, header *fuse.InHeader) context.Context {
-	restart := restartedSyncs.Get(header.Pid)
-	if restart != nil {
-		restartedSyncs.Remove(header.Pid, restart)
-	}
 	return vfs.WithNotificationWaiter(ctx, func(outcome <-chan error) error {
 		for stall := time.After(kernelcall.DataStallTimeout); ; {
 			select {
@@ -77,25 +78,8 @@ func (o *operations) addSyncWaiter(ctx context.Context, header *fuse.InHeader) c
 				return ctx.Err()
 			case <-stall:
 			}
-			thread, node := header.Pid, header.NodeId // The reply ends the lifetime of header.
-			ended, control := make(chan error, 1), o.newCallControl(ctx, header)
-			if restart != nil {
-				if control.TryReturnAfter(outcome) {
-					return nil
-				}
-				continue
-			}
-			control.inode = 0 // No later request may take this restart for its own.
-			control.onStop = func() {
-				<-outcome //nolint:errcheck // The restarted call reports the error.
-				marker := new(node)
-				restartedSyncs.Set(thread, marker)
-				time.AfterFunc(retryTimeoutLifetime, func() { restartedSyncs.Remove(thread, marker) })
-				ended <- nil
-			}
-			call, _ := o.server.proc.ReadCall(ctx, header.Pid)
-			if (call.Number == unix.SYS_FSYNC || call.Number == unix.SYS_FDATASYNC) && control.TryRestartAfter(ended) {
-				return syscall.EINTR
+			if o.tryDelaySyncReturn(ctx, header, func() error { return <-outcome }) {
+				return nil
 			}
 		}
 	})

@@ -94,7 +94,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		options.Acknowledge = nil
 	}
 	if options.IsSynchronous {
-		options.TryDelayReturn = o.newCallControl(ctx, &in.InHeader).tryReturnAfterTask
+		options.TryDelayReturn = func(task func() error) bool { return o.tryDelaySyncReturn(ctx, &in.InHeader, task) }
 	}
 	err = o.admitAndWrite(ctx, handle, in, data, options)
 	if !errors.Is(err, vfs.ErrAmbiguousOffset) {

@@ -2,10 +2,8 @@ package vfs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -65,7 +63,7 @@ func (h *Handle) syncChanges(ctx context.Context, coversOtherNodes bool) error {
 func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	h.reportsFailure.Store(true)
 	err := h.publishWrites(ctx)
-	h.reportsFailure.Store(err != nil && ctx.Err() == nil && !errors.Is(err, syscall.EINTR)) // A NotificationWaiter restarts the call.
+	h.reportsFailure.Store(err != nil && ctx.Err() == nil)
 	return err
 }
 

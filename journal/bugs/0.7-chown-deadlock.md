@@ -18,9 +18,19 @@ Tests: `TestOwnerChangesBesideRenamesReturn` and `TestOwnerChangeWaitsForOtherKe
 ## The same cycle with changes of the size
 
 A search for siblings replaced `chown` in the tester's script with a truncation and with a synchronous write, beside a reader on the other node. Each deadlocked within 20 rounds. `fsync` holds the same lock.
-After 1 s these now continue their wait with the caller stopped. An `fsync` is restarted, so that a signal still gives `EINTR`. The first version restarted it without a limit, and a model tester starved it with appends beside a slow reader.
-It is now restarted once, and returns after a second stall (`TestFsyncReturnsBesideAppendsAndASlowReader`). Test: `TestChangesOfTheSizeBesideRenamesReturn`.
+After 1 s these now continue their wait with the caller stopped. Test: `TestChangesOfTheSizeBesideRenamesReturn`.
 
-By reading, the cycle remains if both callers cannot be stopped, or both are synchronous writes of several pieces (E120). An `EIO` after 20 s would end it, but would also fail an `fsync` that waits for a slow fence.
+A model tester found four regressions in the first version of that:
+
+| Regression | Fix |
+|---|---|
+| An `fsync` was restarted, so that a signal could give `EINTR`. Beside appends and a slow reader, each restart stalled again | It returns after the wait |
+| That restart resolved the descriptor again, which another thread had closed | The same |
+| A handled signal gave a saved synchronous write `EIO` | Only a fatal signal ends the stop of a write or an `fsync` |
+| The pending stop ended the loop of `sendfile` with a short count | Only the write calls, `fsync` and `fdatasync` are stopped |
+
+Tests: `TestFsyncReturnsBesideAppendsAndASlowReader` and `TestStalledSyncKeepsItsResult`.
+
+By reading, the cycle remains if neither caller is stopped, as with a tracer, io_uring, `sendfile`, `msync` or a synchronous write of several pieces (E120). An `EIO` after 20 s would end it, but would also fail an `fsync` that waits for a slow fence.
 The complete fix is at the recipient, which probes the lock because it does not know whether a reply from before the inode's eviction or a reload is outstanding.
 It would have to resolve each reply before both, and inspect the callers of writes and of changes to directories too. That was not built.

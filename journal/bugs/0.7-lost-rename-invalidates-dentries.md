@@ -10,4 +10,4 @@ A caller that can be stopped waits for that, but other processes can see the gap
 
 The first version failed its test in emulated guests, where the first attempt stalls. The retry's lookup had then given the target a private node id, which unhashes it. That dentry is now hashed again too.
 
-Test: `TestRenameThatLosesARaceKeepsItsDentries`.
+Tests: `TestRenameThatLosesARaceKeepsItsDentries` and `TestFailedRetryOfARenameKeepsThePathOfItsTarget`.

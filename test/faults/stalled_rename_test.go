@@ -1,10 +1,14 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,6 +136,36 @@ func TestStalledMoveOfADentryBlocksNoOtherRename(t *testing.T) {
 	require.NoError(t, errors.Join(mkdir.wait(), stalled.wait(), others.wait()))
 }
 
+// The retry gives its target a private node id, and another node then removes its source.
+func TestFailedRetryOfARenameKeepsThePathOfItsTarget(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 3})
+	a, b, target := c.nodes[0], c.nodes[1], newFileName()
+	for _, name := range []string{"source", target} {
+		require.NoError(t, os.Chmod(c.nodes[2].getPath(filepath.Base(testfs.MakeDirectory(t, b.getPath(name)))), 0o775)) // It recalls the lock of the mkdir.
+	}
+	descriptor := testfs.OpenFile(t, a.getPath(target), unix.O_PATH).Fd()
+	testfs.MakeDirectory(t, b.getPath("source/child")) // The scan notices its timeout before its second read.
+	entries := meta.ClassEntry.Key(testfs.GetStat(t, b.getPath("source")).Ino)
+	removeSource := sync.OnceFunc(func() {
+		assert.NoError(t, errors.Join(unix.Rmdir(b.getPath("source/child")), unix.Rmdir(b.getPath("source"))))
+	})
+	defer a.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if deletesName(request, "source") {
+			removeSource()
+		} else if mentionsName(request, entries) {
+			time.Sleep(200 * time.Millisecond) // The scan stalls the first attempt.
+		}
+		return send(ctx)
+	})()
+	require.ErrorIs(t, unix.Rename(a.getPath("source"), a.getPath(target)), unix.ENOENT)
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+	require.NoError(t, err)
+	require.Equal(t, a.getPath(target), path)
+}
+
 // Each notification of the reader outlasts the stall timeout, and the file has grown again by its end.
 func TestFsyncReturnsBesideAppendsAndASlowReader(t *testing.T) {
 	if runInOwnProcess(t) {
@@ -161,4 +195,83 @@ func TestFsyncReturnsBesideAppendsAndASlowReader(t *testing.T) {
 		endDelay()
 		return fsync.wait()
 	})
+}
+
+// deletesName reports whether request deletes a key that has name.
+func deletesName(request *pb.TxnRequest, name string) bool {
+	return slices.ContainsFunc(request.GetSuccess(), func(operation *pb.RequestOp) bool {
+		return bytes.Contains(operation.GetRequestDeleteRange().GetKey(), []byte(name)) || deletesName(operation.GetRequestTxn(), name)
+	})
+}
+
+// A reader's node delays its acknowledgement beyond the stall timeout.
+func TestStalledSyncKeepsItsResult(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	writer, reader := c.nodes[0], c.nodes[1]
+	// runStalled calls duringStall while call, on thread, waits for the reader of a new file.
+	runStalled := func(flags int, call func(descriptor int) error, duringStall func(descriptor, thread int)) error {
+		name := newFileName()
+		testfs.WriteFile(t, writer.getPath(name), "line\n")
+		_, err := testfs.ReadDescriptor(testfs.OpenFile(t, reader.getPath(name), os.O_RDONLY))
+		require.NoError(t, err)
+		descriptor := int(testfs.OpenFile(t, writer.getPath(name), os.O_WRONLY|flags).Fd())
+		_, err = unix.Seek(descriptor, 0, unix.SEEK_END)
+		require.NoError(t, err)
+		inodeNumber := meta.ClassInode.Key(testfs.GetStat(t, writer.getPath(name)).Ino)[1:]
+		allowed, allowCommits := context.WithCancel(t.Context())
+		defer allowCommits()
+		var isNotified atomic.Bool
+		defer interceptName(reader, inodeNumber, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
+			isNotified.Store(true)
+			<-allowed.Done()
+			return send(ctx)
+		})()
+		threads := make(chan int, 1)
+		stalled := startCall(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threads <- unix.Gettid()
+			return call(descriptor)
+		})
+		require.NoError(t, waitUntil("the reader's acknowledgement", waitTimeout, isNotified.Load))
+		require.False(t, stalled.hasReturned(2*time.Second), "the call has not waited for the reader")
+		duringStall(descriptor, <-threads)
+		allowCommits()
+		return stalled.wait()
+	}
+
+	assert.NoError(t, runStalled(0, func(descriptor int) error {
+		_, err := unix.Write(descriptor, []byte("line\n"))
+		return errors.Join(err, unix.Fsync(descriptor))
+	}, func(descriptor, _ int) {
+		null := int(testfs.OpenFile(t, os.DevNull, os.O_WRONLY).Fd())
+		startCall(func() error { return unix.Dup3(null, descriptor, unix.O_CLOEXEC) }) // Its flush waits for the reader too.
+		time.Sleep(200 * time.Millisecond)
+	}), "an fsync whose descriptor is replaced")
+
+	const byteCount = 200_000
+	sourcePath := filepath.Join(t.TempDir(), "source")
+	testfs.WriteFile(t, sourcePath, make([]byte, byteCount))
+	source, sentCount := int(testfs.OpenFile(t, sourcePath, os.O_RDONLY).Fd()), 0
+	assert.NoError(t, runStalled(unix.O_DSYNC, func(descriptor int) (err error) {
+		var allSignals, previous unix.Sigset_t // A signal of the runtime would shorten the call too.
+		allSignals.Val[0]--
+		err = unix.PthreadSigmask(unix.SIG_BLOCK, &allSignals, &previous)
+		if err == nil {
+			sentCount, err = unix.Sendfile(descriptor, source, nil, byteCount)
+		}
+		return errors.Join(err, unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil))
+	}, func(int, int) {}))
+	assert.Equal(t, byteCount, sentCount, "the count of a sendfile")
+
+	assert.NoError(t, runStalled(unix.O_DSYNC, func(descriptor int) error {
+		_, err := unix.Write(descriptor, []byte("line\n"))
+		return err
+	}, func(_, thread int) {
+		require.NoError(t, unix.Tgkill(os.Getpid(), thread, unix.SIGWINCH))
+		time.Sleep(22 * time.Second) // A signal interrupts other calls after 20 s.
+	}), "a synchronous write with a handled signal")
 }

@@ -27,6 +27,16 @@ type signalState struct {
 // readSignalState returns the zero value if the state is unknown, or if the kernel may discard a fatal signal: for a
 // traced thread, the init of a PID namespace, and an exiting thread, whose status has no field CoreDumping.
 func (r *Reader) readSignalState(thread uint32) signalState {
+	return r.readSignalStateIf(thread, func(tracer uint64) bool { return tracer == 0 })
+}
+
+// StoppedThreadHasFatalSignal is HasPendingFatalSignal for a thread that package calltrace has stopped, which discards no signal.
+func (r *Reader) StoppedThreadHasFatalSignal(thread uint32) bool {
+	state := r.readSignalStateIf(thread, func(uint64) bool { return true })
+	return (state.threadPending|state.processPending)&state.fatal != 0
+}
+
+func (r *Reader) readSignalStateIf(thread uint32, acceptsTracer func(tracer uint64) bool) signalState {
 	status, _ := r.readThreadFile(thread, "status")
 	isComplete := true
 	getField := func(name, verb string) uint64 {
@@ -40,7 +50,7 @@ func (r *Reader) readSignalState(thread uint32) signalState {
 		threadPending: getField("SigPnd", "%x") &^ blocked, processPending: getField("ShdPnd", "%x") &^ blocked,
 		fatal: ^(getField("SigCgt", "%x") | getField("SigIgn", "%x") | nonfatalSignals),
 	}
-	if getField("TracerPid", "%d") != 0 || getField("CoreDumping", "%d") != 0 || !isComplete || r.isInit(uint32(state.process)) {
+	if !acceptsTracer(getField("TracerPid", "%d")) || getField("CoreDumping", "%d") != 0 || !isComplete || r.isInit(uint32(state.process)) {
 		return signalState{}
 	}
 	return state

@@ -25,7 +25,7 @@ func (h *Handle) bufferAppend(ctx context.Context, s *session, data []byte, isSy
 	needsPublication, err := s.appender.Append(ctx, &n.appends, appendWriter{h}, data, isSynchronous)
 	// A later publication could not drop the last page during a truncation, which suspends writeback.
 	if err == nil && (needsPublication || n.kernel.HasPages()) {
-		return errors.Join(filedata.IgnoreRetention(s.appender.Publish(s.Lifetime, &n.appends)), h.getFailure())
+		return errors.Join(filedata.IgnoreRetention(s.appender.PublishBeforeReturn(ctx, &n.appends)), h.getFailure())
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 // The key of a revoked node marks the file, so it also stands for the entry of an unfinished handle, and the sync that finishes that deletes it.
 //
 // An append returns before its publication only under an active key. A key becomes active only in shared append mode, and
-// meta.PassiveAppender after a pass without appends. Changes that must not overtake an append wait for the active keys.
+// meta.PassiveAppender after a pass without appends, or as gateHistory decides. Changes that must not overtake an append wait for the active keys.
 
 // lockRegisteredAppends returns with mutex held, once the incarnation's appender key exists. With announces, it first writes the
 // meta.ClassUnsavedAppend key, which the next publication deletes. With activates, it makes one attempt to set mayDelayAppends.
@@ -47,7 +47,7 @@ func (a *Appender) registerAppender(ctx context.Context, b *Buffer, announces, a
 	if activates {
 		operation.RequirePresent(meta.ClassCompactionOwner.Key(b.inode.GetNumber()))
 	}
-	if registers || activates { // Any other write would count as a renewal. An activation does, but no append is buffered before it.
+	if registers || activates { // Any other write would count as a renewal. An activation does, but no buffered append has returned before it.
 		a.planAppenderKey(b, &operation, activates)
 	}
 	if announces {
@@ -72,11 +72,11 @@ func (a *Appender) planAppenderKey(b *Buffer, operation *kv.Operation, isActiveK
 	operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), value)
 }
 
-// deactivateIfIdle requires publishing. It reports whether the key must stay active.
-func (b *Buffer) deactivateIfIdle() (isActiveKey bool) {
+// deactivateIfIdle requires publishing. It reports whether the key must stay active. With prefersPassiveKey, an empty buffer counts as idle.
+func (b *Buffer) deactivateIfIdle(prefersPassiveKey bool) (isActiveKey bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isIdle.Load() && len(b.data) == 0 {
+	if (prefersPassiveKey || b.isIdle.Load()) && len(b.data) == 0 {
 		b.mayDelayAppends.Store(false)
 	}
 	return b.mayDelayAppends.Load()
@@ -101,9 +101,11 @@ func (a *Appender) maintain(ctx context.Context, b *Buffer) {
 	if b.registeredAppender.Load() != a || b.completeness.HasLoss() {
 		return
 	}
+	a.sampleGate(ctx, b)
+	prefersPassiveKey := b.gateHistory.finishPass(a.incarnation.Now())
 	var operation kv.Operation
 	if b.isIdle.Store(!b.isActive.Swap(false)); !b.isIdle.Load() || !a.planUnregistration(b, &operation) {
-		a.planAppenderKey(b, &operation, b.deactivateIfIdle())
+		a.planAppenderKey(b, &operation, b.deactivateIfIdle(prefersPassiveKey))
 	}
 	a.commitAppenderKey(b, &operation)
 }
@@ -150,7 +152,8 @@ func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 
 // Register returns once the appender key exists.
 func (a *Appender) Register(ctx context.Context, b *Buffer) error {
-	err := a.lockRegisteredAppends(ctx, b, false, b.IsPreferred()) // The first append then needs no commit.
+	activates := b.IsPreferred() && !b.gateHistory.prefersPassiveKey(a.incarnation.Now()) // The first append then needs no commit.
+	err := a.lockRegisteredAppends(ctx, b, false, activates)
 	if err == nil {
 		b.mutex.Unlock()
 	}
@@ -177,4 +180,20 @@ func (a *Appender) MaintainInBackground(ctx context.Context, b *Buffer) {
 func (a *Appender) Unregister(ctx context.Context, b *Buffer) {
 	b.isActive.Store(false)
 	a.maintain(ctx, b)
+}
+
+// PublishBeforeReturn is Publish for the call of an append. Other nodes' changes do not wait for a passive key, so appends that are
+// retained under one are retried until the key is active, or they are in the inode's buffer under the exclusive lock. A retry for
+// retention.NoBlocks would block the unlink that frees them.
+func (a *Appender) PublishBeforeReturn(ctx context.Context, b *Buffer) error {
+	start := a.incarnation.Now()
+	defer func() { b.gateHistory.publicationTime.Add(int64(a.incarnation.Now() - start)) }()
+	var err error
+	_ = retention.Retry(ctx, func(cause retention.Cause) bool {
+		return !b.mayDelayAppends.Load() && a.registerAppender(ctx, b, false, true) != nil && cause != retention.NoBlocks
+	}, func() error {
+		err = a.Publish(a.incarnation.Lifetime, b)
+		return err
+	})
+	return err // The end of ctx does not undo the append.
 }

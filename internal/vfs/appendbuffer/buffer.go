@@ -49,6 +49,7 @@ type Buffer struct {
 	syncCount atomic.Int32
 	// lockWaitSequence is odd while a publication waits for the exclusive lock, before any of its data is written.
 	lockWaitSequence atomic.Uint64
+	gateHistory      gateHistory
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -246,8 +247,12 @@ func (a *Appender) lockReservedAppends(ctx context.Context, b *Buffer, writer Wr
 	if !isSynchronous && length > 0 {
 		length += meta.ChunkSize
 	}
+	if !isSynchronous {
+		b.gateHistory.appendCount.Add(1)
+	}
 	for start := a.incarnation.Now(); ; {
-		if err := a.lockRegisteredAppends(ctx, b, a.config.Subscriptions.AnnounceAppend(b.inode), !isSynchronous); err != nil {
+		activates := !isSynchronous && !b.gateHistory.prefersPassiveKey(start)
+		if err := a.lockRegisteredAppends(ctx, b, a.config.Subscriptions.AnnounceAppend(b.inode), activates); err != nil {
 			return err
 		} else if a.incarnation.Lifetime.Err() != nil || writer.GetFailure() != nil {
 			b.mutex.Unlock()

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -39,4 +41,18 @@ func TestBlockedWritebackProbesStayBelowTheThreadLimit(t *testing.T) {
 		require.Less(t, int(threadCount.Load()), maxThreadCount)
 		require.NoError(t, runOverlappingProbes(t.Context(), limiter, func(context.Context) error { return nil }), "the blocked probes exclude all others")
 	})
+}
+
+func TestWaitForSuspendedWritebackUsesTheSharedLimiter(t *testing.T) {
+	var lastAdmission time.Time
+	for range maxWritebackProbeCount {
+		lastAdmission = time.Now()
+		release, err := writebackProbes.Acquire(t.Context())
+		require.NoError(t, err)
+		defer release()
+	}
+	s := &Server{proc: procinfo.Host, device: &transport.Device{CopiesPagesForWriteback: true}, operations: &operations{}}
+	s.operations.server = s
+	require.False(t, s.WaitForSuspendedWriteback(t.Context(), 2, []uint64{0}), "the server has no mount")
+	require.GreaterOrEqual(t, time.Since(lastAdmission), writebackProbeStallTimeout)
 }

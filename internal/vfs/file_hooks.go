@@ -122,7 +122,9 @@ func (f fileHooks) MayRetain(n *metacache.Inode, err error) bool {
 	return getInode(n).data.MayRetain(err)
 }
 
+// ReportLostWrites also fails the next SyncAll. So does a failed writeback, but not a fence beside pages that may be clean.
 func (f fileHooks) ReportLostWrites(n *metacache.Inode, cause error) {
+	f.session.fs.hasUnreportedLoss.Store(true)
 	f.session.reportLostWrites(getInode(n), cause)
 }
 

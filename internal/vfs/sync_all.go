@@ -3,7 +3,6 @@ package vfs
 import (
 	"cmp"
 	"context"
-	"math"
 	"sync"
 
 	"github.com/leasefs/leasefs/internal/completeness"
@@ -21,20 +20,19 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 // SyncAllIfRequested is SyncAll for an event that can also be the kernel's periodic writeback. It always publishes. Unless isRequested,
 // which it calls at most once, the unsaved bytes of unfinished outputs stay unreadable after a crash.
 func (fs *FileSystem) SyncAllIfRequested(ctx context.Context, isRequested func() bool) error {
+	lossCount := fs.CountLostBuffers()
 	err := fs.session.Load().saveAllWrites(ctx, sync.OnceValue(isRequested))
-	if lossCount := fs.CountLostBuffers(); fs.reportedLossCount.Swap(lossCount) != lossCount {
+	if fs.hasUnreportedLoss.Swap(false) || fs.CountLostBuffers() != lossCount {
 		return cmp.Or(err, txn.ErrLostWrites)
 	}
 	return err
 }
 
 // HasUnreportedLoss reports whether the next SyncAll fails because of lost writes.
-func (fs *FileSystem) HasUnreportedLoss() bool {
-	return fs.reportedLossCount.Load() != fs.CountLostBuffers()
-}
+func (fs *FileSystem) HasUnreportedLoss() bool { return fs.hasUnreportedLoss.Load() }
 
 // ImportUnreportedLoss follows a predecessor's HasUnreportedLoss that has reported true.
-func (fs *FileSystem) ImportUnreportedLoss() { fs.reportedLossCount.Store(math.MaxUint64) }
+func (fs *FileSystem) ImportUnreportedLoss() { fs.hasUnreportedLoss.Store(true) }
 
 func (s *session) saveAllWrites(ctx context.Context, isRequested func() bool) error {
 	fs := s.fs

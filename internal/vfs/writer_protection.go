@@ -21,6 +21,7 @@ func (h *Handle) AnswerWriteback(ctx context.Context, offset uint64, data []byte
 		err = h.WritePages(ctx, offset, data)
 	}
 	if errors.Is(err, errStalePage) || (err != nil && !h.inode.open.hasIntactWriter()) {
+		h.fs.hasUnreportedLoss.Store(true) // The kernel cannot report it to syncfs.
 		return nil
 	}
 	return err

@@ -163,3 +163,41 @@ func TestSyncfsReportsAnEarlierLossOnce(t *testing.T) {
 		})
 	}
 }
+
+// fenceBesideMapping fences node 0 while it has a writable mapping of a synced file, and returns a descriptor of its root from before that.
+func fenceBesideMapping(t *testing.T, storesToMapping bool) (root int, mountPoint string) {
+	cluster, a, b := startClusterWithTarget(t)
+	root = int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())
+	testfs.WriteFile(t, a+"/data", []byte("saved"))
+	descriptor, err := unix.Open(a+"/data", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor) // The fence fails it.
+	mapping, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	require.NoError(t, testfs.CopyInKernel(make([]byte, 1), mapping))
+	if storesToMapping {
+		require.NoError(t, testfs.CopyInKernel(mapping, []byte("S")))
+	}
+	cluster.GetNode(0).Pause()
+	require.NoError(t, os.Chmod(b+"/data", 0o600)) // It fences node 0.
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, a)
+	return root, a
+}
+
+func TestSyncfsSucceedsAfterAFenceBesideACleanMapping(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	root, _ := fenceBesideMapping(t, false)
+	require.NoError(t, unix.Syncfs(root))
+}
+
+func TestSyncfsFailsAfterAFenceBesideADirtyMapping(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	root, mountPoint := fenceBesideMapping(t, true)
+	if unix.Syncfs(root) == nil { // Any program's sync(2) can have saved the store before the fence.
+		testfs.RequireContent(t, mountPoint+"/data", "Saved")
+	}
+}

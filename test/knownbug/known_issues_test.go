@@ -30,6 +30,18 @@ func TestKnownIssuesNameEachTestOfAKnownBug(t *testing.T) {
 	}
 }
 
+func TestReadmeHasALineForEachKnownIssue(t *testing.T) {
+	listIDs := func(path string, pattern *regexp.Regexp) (ids []string) {
+		page, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range pattern.FindAllStringSubmatch(string(page), -1) {
+			ids = append(ids, match[1])
+		}
+		return ids
+	}
+	assert.ElementsMatch(t, listIDs("../../docs/known-issues.md", rowPattern), listIDs("../../README.md", regexp.MustCompile(`(?m)^- ([A-Z]\d+): `)))
+}
+
 func TestMismatchesWithKnownIssuesAreFound(t *testing.T) {
 	assert.ElementsMatch(t, []string{
 		"docs/known-issues.md names TestRemoved, which does not exist",

@@ -3,6 +3,14 @@
 Each file has a problem, the options that were tried, and the reason for the choice. Its first line gives its status.
 *Current* means that the design is in use; its figures and code names are those of its time. The [manual](../README.md#documentation) describes today's product.
 
+## Decisions since 0.6.0
+
+- [Bounded background work](decisions/bounded-background-work.md)
+- [One exit for failed changes](decisions/failed-changes.md)
+- [Who finishes a file](decisions/who-finishes-a-file.md)
+- [Programs that ignore read errors](decisions/programs-that-ignore-read-errors.md)
+- [What the fixes cost](measurements-0.7.md)
+
 ## Decisions since 0.5.0
 
 - [Access times](decisions/access-times.md)

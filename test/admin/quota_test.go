@@ -141,6 +141,12 @@ func TestRepairConvertsFormat1OnlyBeforeItChangesTheVolume(t *testing.T) {
 	require.Empty(t, report.Violations)
 	require.EqualValues(t, meta.FormatVersion, readFormatVersion(t, v))
 	require.Less(t, v.Get(meta.ClassVolume.Key()).ModRevision, v.GetInode("/").Revision)
+	usage, err := quota.ReadUsage(t.Context(), v.Client)
+	require.NoError(t, err)
+	require.True(t, usage.IsComplete, "the repair has counted the usage")
+	counters, err := quota.ReadVolumeCounters(t.Context(), v.Client)
+	require.NoError(t, err)
+	require.Zero(t, counters.Blocks, "the blocks of the repaired root")
 }
 
 // A node admits writes by the usage, so it must include every preallocation before the volume can be mounted.

@@ -312,6 +312,7 @@ func (f *File) NoteRemoteEmptying(writeCount uint64) {
 	for _, w := range f.writers {
 		if !w.hasWritablePages {
 			w.finish()
+			w.isEmptiedAndIdle = true
 		}
 	}
 	f.committedKind = meta.Finished
@@ -438,7 +439,7 @@ func (f *File) EndIncarnation(isListed, keepsWriters bool) (failed []*Writer) {
 // getEntry returns the entry that the writers need, and whether they share a log.
 func (f *File) getEntry(record *meta.Inode, incarnation uint64) (kind meta.WriterKind, sharesLog bool) {
 	for _, w := range f.writers {
-		kind, sharesLog = max(kind, w.getKind(record, incarnation)), sharesLog || w.sharesLog(record, incarnation)
+		kind, sharesLog = max(kind, w.getKind(record, incarnation)), sharesLog || (w.sharesLog(record, incarnation) && !w.isEmptiedAndIdle)
 	}
 	return kind, sharesLog
 }

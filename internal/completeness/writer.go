@@ -50,6 +50,8 @@ type Writer struct {
 	isReleased, hasWritablePages bool
 	// isPresumedClosed means that no write has followed a presumed last close by the only writer. isInherited is from NoteInheritance.
 	isPresumedClosed, isInherited bool
+	// isEmptiedAndIdle means that no write has followed NoteRemoteEmptying. The descriptor that has emptied the file makes it no shared log.
+	isEmptiedAndIdle bool
 	// hasOnlyStores means that only NoteWriteback has made the handle unfinished.
 	hasOnlyStores bool
 	// lastProcess is from NoteWriterProcess. hasSeenData means that stream has seen a write since that has changed.
@@ -84,6 +86,7 @@ type Writer struct {
 
 func (w *Writer) noteWrite() {
 	w.writeCount++
+	w.isEmptiedAndIdle = false
 	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isPresumedClosed, w.hasOnlyStores = true, true, true, false, false
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }

@@ -51,6 +51,12 @@ type FileState struct {
 	HasRequestedLock, IsMapped, IsExecuting bool
 }
 
+// completeHandle adds to Handle what release 0.6.0 exports only in f. Without it, a database's descriptor would count as an ordinary one.
+func (f FileState) completeHandle() vfs.HandleState {
+	f.Handle.Writer.HasRequestedLock = f.Handle.Writer.HasRequestedLock || (f.HasRequestedLock && f.Handle.Options.IsWritable)
+	return f.Handle
+}
+
 // LookupState is a fileLookup.
 type LookupState struct {
 	Entry                    nodeid.Entry
@@ -194,7 +200,7 @@ func (s *Server) importHandles(state *State) error {
 			return err
 		}
 		file := &openFile{
-			Handle: o.fs.ImportHandle(exported.Handle, exported.IsExecuting),
+			Handle: o.fs.ImportHandle(exported.completeHandle(), exported.IsExecuting),
 			state:  s.state.Add(index, exported.Handle.Inode, exported.Handle.Options.IsWritable, exported.Handle.Options.PID),
 		}
 		file.state.NoteRead() // The predecessor does not say.

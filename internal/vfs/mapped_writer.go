@@ -64,13 +64,13 @@ func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBl
 
 // publishStoresBeforeNewName is ReleaseIfMapped for a rename or link, for which the kernel writes no page back. The release marks
 // the file if a writeback fails, and continues after ctx has ended.
-func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) error {
+func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode, isRename bool) error {
 	if n.kernel.MayHaveDirtyPages() {
 		if err := s.runDetached(ctx, n, func() error { return s.inodeLocks.ReleaseIfMapped(&n.lock) }); err != nil {
 			return err
 		}
 	}
-	if !n.completeness.NoteNewName(true) {
+	if !n.completeness.NoteNewName(isRename) {
 		return nil
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)

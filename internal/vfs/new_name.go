@@ -27,7 +27,7 @@ func (t *publication) WaitForWriters(cached *metacache.Inode, isRename bool) err
 	n := getInode(cached)
 	n.completeness.NoteNewName(isRename)
 	n.completeness.FinishReleased() // The edit of the record removes the entry.
-	if err := t.requirePublishedStores(n); err != nil {
+	if err := t.requirePublishedStores(n, isRename); err != nil {
 		return err
 	} else if err := t.requireNoBufferedAppends(n); err != nil {
 		return err
@@ -47,7 +47,7 @@ func (t *publication) WaitWithoutStall(cached *metacache.Inode, getsNewName bool
 	n := getInode(cached)
 	if err := t.requireNoBufferedAppends(n); err != nil || !getsNewName {
 		return err
-	} else if err := t.requirePublishedStores(n); err != nil {
+	} else if err := t.requirePublishedStores(n, false); err != nil { // WaitForWriters follows for a rename.
 		return err
 	}
 	return t.session.propagateSize(t.Context(), n)
@@ -74,7 +74,7 @@ func (t *publication) requireNoBufferedAppends(n *inode) error {
 
 // requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt.
 // It leaves a long writeback to Reserve if the stall policy allows that.
-func (t *publication) requirePublishedStores(n *inode) error {
+func (t *publication) requirePublishedStores(n *inode, isRename bool) error {
 	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.GetNumber()) }
 	if !n.kernel.MayHaveDirtyPages() || isPublished() {
 		return nil
@@ -82,7 +82,7 @@ func (t *publication) requirePublishedStores(n *inode) error {
 		return kv.ErrConflict
 	}
 	publishStores := func(ctx context.Context) error {
-		err := t.session.publishStoresBeforeNewName(ctx, n)
+		err := t.session.publishStoresBeforeNewName(ctx, n, isRename)
 		if err == nil {
 			t.awaitedStores = append(t.awaitedStores, n.GetNumber())
 		}

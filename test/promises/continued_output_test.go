@@ -90,3 +90,31 @@ func TestDiscardedStoreFailsNoWriteOfALaterOutput(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(1, "tmp"), "whole")
 	mapper.RequireErrno(unix.EIO, fsyncCall)
 }
+
+func TestAppendAfterAnotherNodesTruncationIsStillAnOutput(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	appender := testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+	appender.Require(newWriteCall([]byte("part")))
+	truncator := testfs.OpenInProcess(t, cluster.GetMount(1, "output"), unix.O_WRONLY|unix.O_TRUNC)
+	time.Sleep(2 * time.Second) // The appender's node learns of the truncation while that descriptor is open.
+	truncator.Require(closeCall)
+	time.Sleep(time.Second)
+	appender.Require(newWriteCall([]byte("more")))
+	cluster.GetNode(0).Kill()
+	_, err := os.ReadFile(cluster.GetMount(1, "output"))
+	require.ErrorIs(t, err, unix.EIO)
+}
+
+func TestLinkBesideAMappingLeavesAForkedWriterUnfinished(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	path := cluster.GetMount(0, "output")
+	runUntilPause(t, `perl -e 'open(F, ">", shift) or die; syswrite(F, "header"); if (!fork) { <STDIN>; exit } close(F); syswrite(STDERR, "."); wait' "$0" 2>&4`, path)
+	time.Sleep(3 * time.Second) // The node notices that no release has followed the close.
+	testfs.OpenInProcess(t, path, unix.O_RDWR).Require(testfs.Call{Operation: testfs.Store, Data: []byte("h")})
+	require.NoError(t, os.Link(path, cluster.GetMount(0, "latest")))
+	cluster.GetNode(0).Kill()
+	require.ErrorIs(t, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")), unix.EIO)
+}

@@ -13,5 +13,7 @@ leasefs bench publish --dir D --warmup 3s --retention 2s --duration 8s --workers
 |---|---|---|---|---|
 | 2a018fa4 (0.6.0) | 6,673; 7,765; 8,154 | 157; 142; 137 | 27.0; 8.8; 4.5 | 0 |
 | 03273f57 | 7,176; 7,857; 7,879 | 155; 141; 142 | 29.5; 5.9; 9.1 | 0 |
+| 2a018fa4, second series | 6,095; 6,307; 4,913 | 170; 169; 207 | 43; 64; 113 | 0 |
+| fd6a8ae9, second series | 4,664; 5,211; 5,236 | 247; 200; 194 | 128; 90; 98 | 0 |
 
-The difference is within the spread, which follows the steal time. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.
+In the first series, the difference is within the spread. The second lost up to a quarter of its cores to steal, more of it in the new commit's runs, and its rates follow that. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -117,4 +118,14 @@ func TestLinkBesideAMappingLeavesAForkedWriterUnfinished(t *testing.T) {
 	require.NoError(t, os.Link(path, cluster.GetMount(0, "latest")))
 	cluster.GetNode(0).Kill()
 	require.ErrorIs(t, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")), unix.EIO)
+}
+
+func TestSyncFinishesASAMHeaderThroughAReadWriteDescriptor(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "header"), unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
+	writer.Require(newWriteCall([]byte("@HD\tVN:1.0\n")))
+	writer.Require(testfs.Call{Operation: testfs.Fsync})
+	cluster.GetNode(0).Kill()
+	knownbug.ExpectViolation(t, "E106", "input/output error", unix.Rename(cluster.GetMount(1, "header"), cluster.GetMount(1, "renamed")))
 }

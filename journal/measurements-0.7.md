@@ -2,7 +2,7 @@ Status: current.
 
 # What the fixes of 0.7.0 cost the main job
 
-One 32-core VM that ran nothing else. Both commits ran alternately, three times each:
+One 32-core VM that ran nothing else. Both commits ran alternately:
 
 ```sh
 leasefs up --dir D --nodes 48 --disk-size 6GiB --preallocate --detach
@@ -15,5 +15,7 @@ leasefs bench publish --dir D --warmup 3s --retention 2s --duration 8s --workers
 | 03273f57 | 7,176; 7,857; 7,879 | 155; 141; 142 | 29.5; 5.9; 9.1 | 0 |
 | 2a018fa4, second series | 6,095; 6,307; 4,913 | 170; 169; 207 | 43; 64; 113 | 0 |
 | fd6a8ae9, second series | 4,664; 5,211; 5,236 | 247; 200; 194 | 128; 90; 98 | 0 |
+| 2a018fa4, third series | 7,066; 4,421; 1,205; 6,580; 5,972 | 153; 1,122; 864; 165; 171 | 10; 60; 263; 50; 50 | 0 |
+| 67acb150, third series | 5,664; 6,134; 3,176; 4,974; 7,796 | 179; 185; 1,286; 223; 144 | 78; 51; 109; 91; 19 | 0 |
 
-In the first series, the difference is within the spread. The second lost up to a quarter of its cores to steal, more of it in the new commit's runs, and its rates follow that. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.
+In the first series, the difference is within the spread. The later ones lost much time to steal, mostly in the new commits' runs, and their rates follow it. They show no cost, and cannot exclude one of about 10%. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.

@@ -1,6 +1,6 @@
 # What the last testers found in the fixes of marks and reloads
 
-Two models tested the upgrade from 0.6.0, and the second round of fixes. Nobody has tested the three fixes below independently.
+Two models tested the upgrade from 0.6.0, and the second round of fixes. The second reran its scripts on the first two fixes below. Nobody has tried to break the three in new ways.
 
 | Find | In 0.6.0 | Result |
 |---|---|---|
@@ -10,4 +10,5 @@ Two models tested the upgrade from 0.6.0, and the second round of fixes. Nobody 
 | Whole `O_RDWR` files with SAM data, or with a link and an idle child, are marked | No | Open (E106). The error is the safe side of the rule that protects samtools' outputs |
 | A stop gives `EIO` to a saved `fsync` that waits for a paused reader | No | Open (E121). The fix that causes it ends a deadlock of two nodes |
 | LevelDB deletes its log after one `ENOSPC` at the reserve; a gap between two programs at a quota is readable | Yes | Open (W21, W100) |
+| A retry with `O_TRUNC` and `O_APPEND` beside a hung appender makes a shared log, whose partial content is readable | Yes | Open (W101) |
 | A list on the command line loses lines; `up` and the mount helper resolve their link; writes stall at the NBD server's descriptor limit | Yes | Open (E321, W301, E322) |

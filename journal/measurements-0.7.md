@@ -19,3 +19,11 @@ leasefs bench publish --dir D --warmup 3s --retention 2s --duration 8s --workers
 | 67acb150, third series | 5,664; 6,134; 3,176; 4,974; 7,796 | 179; 185; 1,286; 223; 144 | 78; 51; 109; 91; 19 | 0 |
 
 In the first series, the difference is within the spread. The later ones lost much time to steal, mostly in the new commits' runs, and their rates follow it. They show no cost, and cannot exclude one of about 10%. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.
+
+## Questions for 48 machines
+
+One machine has no network queue and no unequal hosts, so it cannot answer these. The cluster is the rig of [the last table](where-the-time-goes.md), with four cores on each node.
+
+1. Does the leader's pacing still gain anything at 5,000, 11,000 and 15,000 files/s, and which interval is best? Do commits under a directory's lock gain by skipping it?
+2. What limits the slowest nodes at the peak: their single processor, the directory's lock, or the disk path?
+3. Afterwards, with 40 million files: does the peak hold, where is saturation, and what do directory renames, a leader's death and a catch-up cost, alternately with 2a018fa4?

@@ -14,7 +14,7 @@
 // A leader that dies, pauses or is cut off is replaced after about 400 ms, and one whose disk hangs after about 1 s. An election
 // renews each lease, unless it had gone a second without a renewal while others were renewed: such a lease keeps the time that it had
 // left, and at least 1.5 s. After SIGTERM a leader first transfers its role, which is faster, but still noticeable under load.
-// It also does so if it keeps stalling, or has a quarter of steal time for 3 s, and a follower does not; see package slowness.
+// It also does so if a follower would commit clearly faster; see package slowness.
 //
 // # Data directories
 //

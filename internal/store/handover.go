@@ -33,7 +33,6 @@ func (current *server) handOverWhenNeeded(ctx context.Context, stopRequested <-c
 			return
 		case <-ticker.C:
 			if current.replica.GetStatus().Serving && current.replica.TryDemote() {
-				slog.Warn("this leader keeps stalling for its CPU or disk, and hands over to a faster replica")
 				current.transferLeadership(ctx, slowTransferTimeout)
 			}
 		}

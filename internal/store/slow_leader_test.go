@@ -3,6 +3,7 @@ package store_test
 import (
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,29 @@ func TestSlowLeaderHandsOverToTheFastFollower(t *testing.T) {
 	// The former leader can serve again.
 	followers[1].process.Terminate()
 	cluster.startReplica(followers[1])
+	load.waitForWrites()
+	load.stopAndCheck()
+}
+
+func TestLeaderWithShortDiskStallsHandsOver(t *testing.T) {
+	cluster := newCluster(t, 3)
+	for _, replica := range cluster.replicas {
+		mount, _ := mountLoopDisk(t)
+		replica.directory = filepath.Join(mount, "data")
+	}
+	cluster.startAll()
+	load := startRegisterLoad(cluster)
+	load.waitForWrites()
+	leader, _ := cluster.findRoles()
+	previousCount := strings.Count(leader.process.ReadLog(), handoverText)
+	for start := time.Now(); strings.Count(leader.process.ReadLog(), handoverText) == previousCount; {
+		require.Less(t, time.Since(start), time.Minute, "the leader has not handed over")
+		for range 10 {
+			controlFileSystem(t, leader.directory, freezeRequest, 0)
+			time.Sleep(25 * time.Millisecond)
+			controlFileSystem(t, leader.directory, thawRequest, 0)
+		}
+	}
 	load.waitForWrites()
 	load.stopAndCheck()
 }

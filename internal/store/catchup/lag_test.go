@@ -25,3 +25,17 @@ func TestLagMeterFollowsTheDelayOfTheEntries(t *testing.T) {
 	require.NotContains(t, runWithLag(0, 2), false)
 	require.NotContains(t, runWithLag(4, 60), false)
 }
+
+func TestReplicaIsWarmOnlyAfterAPeriodWithoutLag(t *testing.T) {
+	var meter LagMeter
+	now := time.Hour
+	meter.NoteProgress(1, 5, now)
+	meter.NoteProgress(5, 9, now+2*maxWarmLag)
+	require.True(t, meter.IsWarm(now+2*maxWarmLag), "only the heartbeat was late")
+	now += time.Minute
+	meter.NoteProgress(8, 20, now)
+	meter.NoteProgress(20, 20, now+time.Second)
+	require.True(t, meter.IsCaughtUp())
+	require.False(t, meter.IsWarm(now+warmUpPeriod-1))
+	require.True(t, meter.IsWarm(now+warmUpPeriod))
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/prefetch"
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Queued messages are merged up to these sizes, so that they share the copies of tree nodes. The leader's
@@ -130,6 +131,7 @@ func (replica *Replica) attachProposals(committed []*raftpb.Entry, entries []sta
 	for index := range entries {
 		entries[index].Outcomes = replica.takeOutcomes(entryID{entries[index].Term, entries[index].Index})
 		if own := replica.findBatch(committed[index]); own != nil {
+			replica.meter.Commits.AddSample(wait.GetMonotonicTime() - own.queuedAt)
 			entries[index].Results, proposals = own.entry.Results, append(proposals, replica.takeBatch(own)...)
 		}
 	}

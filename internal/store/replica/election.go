@@ -4,6 +4,8 @@ import (
 	"log/slog"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // campaignSpacingTicks separates the campaigns of two followers by more than the tick's phase plus 1.5 round trips,
@@ -40,8 +42,15 @@ func (replica *Replica) tickRaft() {
 	} else if replica.silentTicks++; replica.silentTicks >= electionTicks {
 		// The first candidate waits until the other followers have forgotten the leader too.
 		replica.campaignTicks, replica.campaignTerm = 2, replica.hardState.Term
+		isWarm := replica.lag.IsWarm(wait.GetBootTime())
 		for _, member := range replica.members {
-			if !member.IsLearner && member.ID != replica.leader && member.ID < replica.id {
+			if member.IsLearner || member.ID == replica.leader {
+				continue
+			}
+			if !isWarm { // It lets all warm replicas campaign first.
+				replica.campaignTicks += campaignSpacingTicks
+			}
+			if member.ID < replica.id {
 				replica.campaignTicks += campaignSpacingTicks
 			}
 		}

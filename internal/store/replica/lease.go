@@ -57,6 +57,7 @@ func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
 	if expiry, now := replica.leaseExpiry.Load(), readBootTime(); expiry > previous {
 		roundTrip := time.Duration(now - expiry + leaseDuration)
 		replica.Pacing.NoteRoundTrip(roundTrip, time.Duration(now))
+		replica.meter.RoundTrips.AddSample(roundTrip)
 		roundTripSeconds.Observe(roundTrip.Seconds())
 	}
 }

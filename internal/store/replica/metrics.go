@@ -24,3 +24,8 @@ var (
 	entriesRead        = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_catch_up_entries_total", Help: "Log entries that the leader read from its disk for a follower that is catching up."})
 	snapshotsReceived  = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_snapshots_installed_total", Help: "Snapshots installed from the leader."})
 )
+
+var (
+	localDelaySeconds    = promauto.NewGauge(prometheus.GaugeOpts{Name: "leasefs_store_local_delay_seconds", Help: "Part of a commit that this replica's wake-ups and log writes would cause, in the last second."})
+	commitLatencySeconds = promauto.NewGauge(prometheus.GaugeOpts{Name: "leasefs_store_commit_latency_seconds", Help: "Mean latency of a commit in the last second, by which the leader is chosen; 0 on a follower."})
+)

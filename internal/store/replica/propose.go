@@ -47,6 +47,8 @@ type Proposal struct {
 type batch struct {
 	id        uint64
 	proposals []*Proposal
+	// queuedAt is the monotonic time at which the first proposal was queued.
+	queuedAt time.Duration
 	// entry is set once Raft has appended it.
 	entry state.Entry
 	// isExecuting means that the speculator uses the proposals, so that only Apply may finish them.
@@ -147,7 +149,7 @@ func (replica *Replica) flushProposals() bool {
 	if !replica.hasPipelineRoom() && size < maxMessageBytes {
 		return false
 	}
-	proposed := &batch{id: rand.Uint64(), proposals: replica.queued[:count:count]}
+	proposed := &batch{id: rand.Uint64(), proposals: replica.queued[:count:count], queuedAt: replica.queuedSince}
 	if replica.queued = replica.queued[count:]; len(replica.queued) == 0 {
 		replica.queued = make([]*Proposal, 0, count)
 	}

@@ -136,7 +136,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// The context returns the send time. Index, otherwise unused, keeps Raft's commit index.
 		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
-		message.LogTerm = new(replica.applied.Index) // See fitnessState.
+		message.LogTerm = new(replica.applied.Index) // See successionState.
 		fallthrough
 	case raftpb.MsgApp:
 		if replica.isDiskStalled() || replica.abandonedTerm == replica.hardState.Term {
@@ -148,7 +148,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		// No follower may apply an entry before the leader does. See ConfirmLeadership.
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	case raftpb.MsgHeartbeatResp:
-		replica.reportFitness(message)
+		replica.attachReport(message)
 	default:
 	}
 	replica.queueMessage(link, message)
@@ -181,7 +181,7 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 		replica.receiveOutcomes(message)
 	case raftpb.MsgHeartbeatResp:
 		replica.recordHeartbeatResponse(message)
-		replica.recordFitness(message)
+		replica.recordReport(message)
 		message.Context = nil
 	default:
 	}

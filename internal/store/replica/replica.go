@@ -148,7 +148,7 @@ type Replica struct {
 	recoveryState
 	electionState
 	diskStallState
-	fitnessState
+	successionState
 	transferState
 	leaseState
 	proposalState
@@ -282,14 +282,13 @@ func (replica *Replica) startRaft() error {
 	replica.startWorker(replica.runCheckpointer)
 	replica.workers.Go(func() { replica.storage.LoadEntries(replica.ctx, replica.readLog) })
 	replica.startWorker(replica.runPeerChecker)
-	replica.startWorker(replica.runStealMeter)
+	replica.startWorker(replica.runDelayMeter)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()
 		for ; replica.ctx.Err() == nil; <-ticker.C {
 			replica.driveRaft(func() {
 				replica.countStalledTick()
-				replica.measureFitness()
 				replica.isApplyDue = true
 				replica.tickRaft()
 				replica.updateLease()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/store/catchup"
 	"github.com/leasefs/leasefs/internal/store/slowness"
@@ -12,119 +13,127 @@ import (
 )
 
 const (
-	// minDiskStallTicks is how long the log may be behind a majority's before that counts as a stall.
-	minDiskStallTicks = 2
-	// A replica that has been a slow leader is no fit successor for minDemotionPeriod, which is short because its successor can turn
-	// out slower. The period doubles up to maxDemotionPeriod with each demotion within that time of the end of the last one. If the
-	// role itself makes every replica slow, it therefore soon moves only once to each in maxDemotionPeriod.
-	minDemotionPeriod, maxDemotionPeriod = 8 * time.Second, 2 * time.Minute
-	// maxFitnessAge is the age up to which a follower's report counts.
-	maxFitnessAge = 500 * time.Millisecond
+	// maxReportAge is the age up to which a follower's report counts.
+	maxReportAge = 500 * time.Millisecond
+	// A follower whose log write has lasted maxSuccessorWriteTicks is no successor. Its window has that write only once it has ended.
+	maxSuccessorWriteTicks = 10
 )
 
-// fitness orders the replicas as successors of a leader.
-type fitness uint64
-
-const (
-	unfit fitness = iota
-	// fit means that the replica is caught up and does not stall.
-	fit
-	// uncontended means that, in addition, its virtual machine gets its CPUs when it needs them.
-	uncontended
-)
-
-// fitnessState decides whether a slow leader hands over, and to whom. Each replica measures itself. Two fields that Raft
-// does not use carry the rest: LogTerm of a heartbeat has the leader's applied index, and RejectHint of its response has
-// the follower's fitness.
-type fitnessState struct {
-	slowness slowness.Meter
-	steal    slowness.StealMeter
+// successionState decides whether a slow leader hands over, and to whom. Fields that Raft does not use carry the measurements. In a
+// heartbeat, LogTerm has the leader's applied index. In the response, Index, LogTerm and Reject have a slowness.Report.
+// A replica of 0.6 sends no report, so it is a successor only for a planned stop.
+type successionState struct {
+	meter    slowness.Meter
+	selector slowness.Selector
 	lag      catchup.LagMeter
-	// demotedUntil is the boot time at which the last demotionPeriod of this replica ends.
-	demotedUntil, demotionPeriod time.Duration
-	// reportedFitness has the last report of each follower.
-	reportedFitness map[uint64]fitness
+	// windowTerm is the term at the start of the window.
+	windowTerm uint64
+	// reports has the last one of each follower.
+	reports map[uint64]slowness.Report
+	// chosenSuccessor is the result of the demotion in chosenTerm.
+	chosenSuccessor, chosenTerm uint64
 }
 
-// measureFitness follows countStalledTick, and requires mutex.
-func (replica *Replica) measureFitness() {
-	now := wait.GetBootTime()
-	if replica.slowness.NoteTick(now, replica.stalledTicks >= minDiskStallTicks); replica.isLeader() {
-		replica.lag.NoteProgress(replica.applied.Index, replica.applied.Index, now)
-	}
-}
-
-// reportFitness requires mutex.
-func (replica *Replica) reportFitness(response *raftpb.Message) {
-	if replica.slowness.IsFast() && replica.lag.IsCaughtUp() && replica.recovery == "" && wait.GetBootTime() >= replica.demotedUntil {
-		if response.RejectHint = new(uint64(fit)); replica.steal.IsLow() {
-			*response.RejectHint = uint64(uncontended)
-		}
-	}
-}
-
-// recordFitness requires mutex.
-func (replica *Replica) recordFitness(response *raftpb.Message) {
-	if replica.reportedFitness == nil {
-		replica.reportedFitness = map[uint64]fitness{}
-	}
-	replica.reportedFitness[response.GetFrom()] = fitness(response.GetRejectHint())
-}
-
-// getSuccessorFitness requires mutex.
-func (replica *Replica) getSuccessorFitness(id uint64) fitness {
-	if id == replica.id || !replica.hasAnsweredWithin(id, maxFitnessAge) {
-		return unfit
-	}
-	return replica.reportedFitness[id]
-}
-
-// findBestFitness returns the highest fitness of another voter. It requires mutex.
-func (replica *Replica) findBestFitness() (best fitness) {
-	for _, member := range replica.members {
-		if !member.IsLearner {
-			best = max(best, replica.getSuccessorFitness(member.ID))
-		}
-	}
-	return best
-}
-
-// runStealMeter feeds the machine's CPU times to the replica's StealMeter. Without them, that is neither high nor low.
-func (replica *Replica) runStealMeter() error {
-	for wait.Sleep(replica.ctx, slowness.StealWindow) == nil {
-		times, err := slowness.ReadCPUTimes()
-		if err != nil {
-			slog.Debug("cannot measure the steal time", "error", err)
-		}
+// runDelayMeter samples the wake-up delay, and ends the windows. It sleeps in the kernel, because the runtime's timers are up to
+// a millisecond late in an idle process, and punctual in a busy one.
+func (replica *Replica) runDelayMeter() error {
+	for windowStart := wait.GetMonotonicTime(); replica.ctx.Err() == nil; {
+		deadline := wait.GetMonotonicTime() + tickInterval
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(tickInterval.Nanoseconds())), nil) // An interrupted sleep gives no sample.
+		now := wait.GetMonotonicTime()
 		replica.mutex.Lock()
-		if err == nil {
-			replica.steal.NoteTimes(times)
-		} else {
-			replica.steal = slowness.StealMeter{}
+		if now >= deadline {
+			replica.meter.WakeUps.AddSample(now - deadline)
+		}
+		if replica.isLeader() {
+			replica.lag.NoteProgress(replica.applied.Index, replica.applied.Index, wait.GetBootTime())
+		}
+		if now-windowStart >= slowness.WindowLength {
+			replica.endWindow(now - windowStart)
+			windowStart = now
 		}
 		replica.mutex.Unlock()
 	}
 	return nil
 }
 
-// TryDemote reports whether this replica is a slow leader beside a faster follower. The caller must then transfer the role.
+// endWindow requires mutex. The window in which a replica is elected has the election's delays, and does not count.
+func (replica *Replica) endWindow(windowLength time.Duration) {
+	hasLed := replica.isLeader() && replica.windowTerm == replica.hardState.Term
+	if window := replica.meter.EndWindow(windowLength, hasLed); hasLed {
+		replica.selector.NoteLeaderWindow(window, replica.collectReports())
+	} else {
+		replica.selector.NoteFollowerWindow(window)
+	}
+	replica.windowTerm = replica.hardState.Term
+	localDelaySeconds.Set(replica.selector.GetWindow().LocalDelay.Seconds())
+	commitLatencySeconds.Set(replica.selector.GetWindow().Latency.Seconds())
+}
+
+// attachReport completes the response to a heartbeat. It requires mutex.
+func (replica *Replica) attachReport(response *raftpb.Message) {
+	now := wait.GetBootTime()
+	if replica.lag.IsCaughtUp() && replica.lag.IsWarm(now) && replica.recovery == "" && replica.logWriteTicks < maxSuccessorWriteTicks {
+		report := replica.selector.BuildReport(now)
+		response.Index, response.LogTerm, response.Reject = new(uint64(report.LocalDelay)), new(uint64(report.RecordedLatency)), &report.IsRecent
+	}
+}
+
+// recordReport requires mutex.
+func (replica *Replica) recordReport(response *raftpb.Message) {
+	if replica.reports == nil {
+		replica.reports = map[uint64]slowness.Report{}
+	}
+	replica.reports[response.GetFrom()] = slowness.Report{
+		LocalDelay: time.Duration(response.GetIndex()), RecordedLatency: time.Duration(response.GetLogTerm()), IsRecent: response.GetReject(),
+	}
+}
+
+// collectReports returns the current reports of the other voters that may lead. It requires mutex.
+func (replica *Replica) collectReports() map[uint64]slowness.Report {
+	reports := map[uint64]slowness.Report{}
+	for _, member := range replica.members {
+		report := replica.reports[member.ID]
+		if report.LocalDelay != 0 && !member.IsLearner && member.ID != replica.id && replica.hasAnsweredWithin(member.ID, maxReportAge) {
+			reports[member.ID] = report
+		}
+	}
+	return reports
+}
+
+// isPreferredSuccessor reports whether member id is the result of this term's demotion, or else whether no other voter is
+// clearly better. It requires mutex.
+func (replica *Replica) isPreferredSuccessor(id uint64) bool {
+	reports := replica.collectReports()
+	if _, isAvailable := reports[replica.chosenSuccessor]; isAvailable && replica.chosenTerm == replica.hardState.Term {
+		return id == replica.chosenSuccessor
+	}
+	own, hasReport := reports[id]
+	for _, other := range reports {
+		if !hasReport || slowness.IsClearlyWorse(replica.selector.EstimateLatency(own), replica.selector.EstimateLatency(other)) {
+			return false
+		}
+	}
+	return true
+}
+
+// TryDemote reports whether this replica leads, and a follower would commit clearly faster. The caller must then transfer the role.
 func (replica *Replica) TryDemote() (isDemoted bool) {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
-	best := replica.findBestFitness()
-	hasFasterFollower := replica.slowness.IsSlow() && best >= fit || replica.steal.IsHigh() && best >= uncontended
-	if isDemoted = hasFasterFollower && replica.drainingTerm != replica.hardState.Term; isDemoted {
-		replica.startDemotion(wait.GetBootTime())
+	if replica.drainingTerm == replica.hardState.Term || replica.windowTerm != replica.hardState.Term {
+		return false
 	}
-	return isDemoted
-}
-
-func (s *fitnessState) startDemotion(now time.Duration) {
-	if now > s.demotedUntil+maxDemotionPeriod {
-		s.demotionPeriod = 0
+	reports := replica.collectReports()
+	successor := replica.selector.TryDemote(reports, wait.GetBootTime())
+	if successor == 0 {
+		return false
 	}
-	s.demotionPeriod = min(max(2*s.demotionPeriod, minDemotionPeriod), maxDemotionPeriod)
-	s.demotedUntil = now + s.demotionPeriod
+	replica.chosenSuccessor, replica.chosenTerm = successor, replica.hardState.Term
+	window := replica.selector.GetWindow()
+	slog.Warn("this leader commits slowly, and hands over to a faster replica", "latency", window.Latency, "local_delay", window.LocalDelay,
+		"successor", replica.hellos[successor].Name, "expected_latency", replica.selector.EstimateLatency(reports[successor]))
+	return true
 }
 
 // IsCaughtUp reports whether this replica leads, or applies its leader's entries within catchup.MaxLag.

@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -156,6 +157,7 @@ func (replica *Replica) installSnapshot(snapshot *raftpb.Snapshot, hardState raf
 	replica.driveRaft(func() {
 		replica.setMembers(members)
 		replica.advanceApplied(id)
+		replica.lag.NoteSnapshot(wait.GetBootTime())
 	})
 	snapshotsReceived.Inc()
 	slog.Info("snapshot installed", "index", id.Index)

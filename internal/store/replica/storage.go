@@ -97,6 +97,7 @@ func startsAtCheckpoint(entries []*raftpb.Entry, checkpoint state.Metadata) bool
 func (replica *Replica) appendGroup(messages []*raftpb.Message) error {
 	hardState := &replica.loggedState
 	var entries []*raftpb.Entry
+	var writeDuration time.Duration
 	mustWrite := false
 	writeLog := func() error {
 		if !mustWrite {
@@ -104,7 +105,8 @@ func (replica *Replica) appendGroup(messages []*raftpb.Message) error {
 		}
 		start := time.Now()
 		err := replica.appendToLog(*hardState, entries)
-		logWriteSeconds.Observe(time.Since(start).Seconds())
+		writeDuration = time.Since(start)
+		logWriteSeconds.Observe(writeDuration.Seconds())
 		entries, mustWrite = nil, false
 		return err
 	}
@@ -133,6 +135,9 @@ func (replica *Replica) appendGroup(messages []*raftpb.Message) error {
 	}
 	// A leader applies here, unless it is about to write the next entry. A follower must not recurse.
 	replica.mutex.Lock()
+	if writeDuration != 0 {
+		replica.meter.LogWrites.AddSample(writeDuration)
+	}
 	mayBlock := replica.isLeader() && len(replica.queued) == 0 && len(replica.appendQueue.messages) == 0
 	replica.mutex.Unlock()
 	replica.driveRaftAndWork(mayBlock, func() {

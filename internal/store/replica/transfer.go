@@ -63,11 +63,10 @@ func (replica *Replica) HasSuccessor() (hasSuccessor bool) {
 }
 
 // findSuccessor returns the voter with the latest heartbeat response among those that have minIndex, or 0.
-// It returns none whose fitness is below that of another.
+// It returns only a preferred successor.
 func (replica *Replica) findSuccessor(minIndex uint64) (successor uint64) {
-	best := replica.findBestFitness()
 	for _, member := range replica.members {
-		if replica.getSuccessorFitness(member.ID) < best {
+		if !replica.isPreferredSuccessor(member.ID) {
 			continue
 		}
 		if id := member.ID; !member.IsLearner && replica.acknowledged[id] > replica.acknowledged[successor] && replica.getMatchIndex(id) >= minIndex {

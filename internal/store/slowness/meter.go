@@ -1,55 +1,78 @@
-// Package slowness tells a replica whether its machine keeps stalling it, from the ticks that it misses or spends
-// waiting for its disk. A busy machine delays ticks by milliseconds, which does not count. Neither does one long pause.
+// Package slowness decides whether another replica would commit faster than the leader.
+//
+// Every replica measures its local delay, which is the part of a commit that its own machine and disk would cause. The leader
+// also measures its commit latency, and a Selector compares the two. journal/decisions/leader-choice.md has the reasons.
 //
 // The package has no mutex.
 package slowness
 
-import "time"
-
-const (
-	// minStall is the shortest gap between two ticks that counts. A CPU quota of 40% stalls a process for 60 ms.
-	minStall = 50 * time.Millisecond
-	// A window ends with the first tick after minWindow.
-	minWindow = 400 * time.Millisecond
-	// A window is slow if stalls take a third of it, and fast if they take less than a tenth.
-	slowDivisor, fastDivisor = 3, 10
-	// windowCount is the surplus of slow windows for IsSlow, and the number of consecutive fast ones for IsFast.
-	windowCount = 5
+import (
+	"cmp"
+	"time"
 )
 
-// Meter is ready as its zero value, which is neither slow nor fast.
+const (
+	// WindowLength is the interval between two calls of Meter.EndWindow.
+	WindowLength = time.Second
+	// wakeUpCount is about the number of consecutive wake-ups that a commit needs on the leader's machine.
+	wakeUpCount = 4
+)
+
+// Samples accumulates the durations of one kind in one window.
+type Samples struct {
+	count            int
+	sum, minimum     time.Duration
+	sumSquareSeconds float64
+}
+
+// AddSample records duration, which is not negative.
+func (s *Samples) AddSample(duration time.Duration) {
+	if s.count++; s.count == 1 || duration < s.minimum {
+		s.minimum = duration
+	}
+	s.sum += duration
+	s.sumSquareSeconds += duration.Seconds() * duration.Seconds()
+}
+
+func (s *Samples) computeMean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
+
+// computeResidual returns the mean time for which a request that arrives at a random instant of windowLength waits for the end of a
+// sample. The mean alone would hide a stall, during which only one sample is taken. The samples must not overlap.
+func (s *Samples) computeResidual(windowLength time.Duration) time.Duration {
+	return time.Duration(s.sumSquareSeconds / 2 / windowLength.Seconds() * float64(time.Second))
+}
+
+// Window has the results of one window.
+type Window struct {
+	// LocalDelay is comparable between the leader and its followers.
+	LocalDelay time.Duration
+	// Latency is the mean duration of a commit for a client, and NetworkFloor the part of it that no leader avoids. Only a leader has them.
+	Latency, NetworkFloor time.Duration
+}
+
+// Meter collects the samples of the current window. The zero value is ready.
 type Meter struct {
-	lastTick, windowStart time.Duration
-	// stalled is the part of the current window that stalls have taken.
-	stalled              time.Duration
-	slowScore, fastCount int
+	// WakeUps has the delays of a sleeping thread. They include steal time, a CPU quota and other processes, but hardly the replica's own load.
+	WakeUps, LogWrites Samples
+	// Commits last from an entry's first request to its apply. RoundTrips are those of heartbeats, and stand for the path to a client.
+	Commits, RoundTrips Samples
+
+	lastLogWriteMean time.Duration
 }
 
-// NoteTick records a tick at the time now, which is positive. Ticks are due at intervals well below minStall.
-func (m *Meter) NoteTick(now time.Duration, isWaitingForDisk bool) {
-	if m.lastTick == 0 {
-		m.windowStart = now
-	} else if gap := now - m.lastTick; gap >= minStall || isWaitingForDisk {
-		m.stalled += gap
+// EndWindow evaluates and clears the samples of the last windowLength.
+func (m *Meter) EndWindow(windowLength time.Duration, isLeader bool) Window {
+	// A sparse write can fall into different windows on two replicas. A window without one must not favor the follower.
+	logWriteMean := m.LogWrites.computeMean()
+	lastLogWriteMean := cmp.Or(logWriteMean, m.lastLogWriteMean)
+	if !isLeader {
+		logWriteMean = lastLogWriteMean
 	}
-	m.lastTick = now
-	window := now - m.windowStart
-	if window < minWindow {
-		return
+	residual := m.WakeUps.computeResidual(windowLength) + m.LogWrites.computeResidual(windowLength)
+	window := Window{LocalDelay: wakeUpCount*m.WakeUps.computeMean() + logWriteMean + residual}
+	if isLeader {
+		window.Latency, window.NetworkFloor = m.Commits.computeMean()+m.RoundTrips.computeMean()+residual, 2*m.RoundTrips.minimum
 	}
-	if m.stalled >= window/slowDivisor {
-		m.slowScore = min(m.slowScore+1, windowCount)
-	} else {
-		m.slowScore = max(m.slowScore-1, 0)
-	}
-	if m.fastCount = min(m.fastCount+1, windowCount); m.stalled >= window/fastDivisor {
-		m.fastCount = 0
-	}
-	m.windowStart, m.stalled = now, 0
+	*m = Meter{lastLogWriteMean: lastLogWriteMean}
+	return window
 }
-
-// IsSlow reports whether stalls have taken a third of the last two seconds or more.
-func (m *Meter) IsSlow() bool { return m.slowScore == windowCount }
-
-// IsFast reports whether the last two seconds had hardly any stall.
-func (m *Meter) IsFast() bool { return m.fastCount == windowCount }

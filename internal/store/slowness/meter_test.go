@@ -7,37 +7,94 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMeterClassifiesCycles(t *testing.T) {
-	const tick, millisecond = 20 * time.Millisecond, time.Millisecond
-	for name, c := range map[string]struct {
-		// Each cycle has tickCount punctual ticks, and one after gap.
-		tickCount                        int
-		gap                              time.Duration
-		isWaitingForDisk, isSlow, isFast bool
+const microsecond, millisecond = time.Microsecond, time.Millisecond
+
+// stall makes a resource unavailable for the first length of each period.
+type stall struct{ length, period time.Duration }
+
+func (s stall) delayEnd(end time.Duration) time.Duration {
+	if s.period != 0 && end%s.period < s.length {
+		return end - end%s.period + s.length
+	}
+	return end
+}
+
+// machine produces the samples of a replica with one closed-loop client.
+type machine struct {
+	wakeUpDelay, logWriteTime, queueTime time.Duration
+	cpuStall, diskStall                  stall
+
+	meter                 Meter
+	wakeUpTime, writeTime time.Duration
+}
+
+// runWindow takes the samples that end before end.
+func (m *machine) runWindow(end time.Duration, isLeader bool) Window {
+	const sleepTime, roundTrip = 20 * millisecond, 100 * microsecond
+	m.meter.RoundTrips.AddSample(roundTrip) // One heartbeat meets no delay.
+	for next := time.Duration(0); ; m.wakeUpTime = next {
+		if next = m.cpuStall.delayEnd(m.wakeUpTime + sleepTime + m.wakeUpDelay); next > end {
+			break
+		}
+		m.meter.WakeUps.AddSample(next - m.wakeUpTime - sleepTime)
+		m.meter.RoundTrips.AddSample(roundTrip + m.wakeUpDelay)
+	}
+	for next := time.Duration(0); ; m.writeTime = next {
+		if next = m.cpuStall.delayEnd(m.diskStall.delayEnd(m.writeTime + m.logWriteTime + m.wakeUpDelay)); next > end {
+			break
+		}
+		m.meter.LogWrites.AddSample(next - m.writeTime)
+		m.meter.Commits.AddSample(next - m.writeTime + roundTrip + 2*m.wakeUpDelay + m.queueTime)
+	}
+	return m.meter.EndWindow(WindowLength, isLeader)
+}
+
+func TestLeaderHandsOverOnlyForItsOwnDelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		leader machine
+		// isShared gives the follower the same machine.
+		isShared, isDemoted bool
 	}{
-		"idle":                       {tickCount: 1, gap: tick, isFast: true},
-		"scheduling delays":          {gap: 45 * millisecond, isFast: true},
-		"CPU quota of 40%":           {tickCount: 2, gap: 60 * millisecond, isSlow: true},
-		"50 ms of each 250 ms":       {tickCount: 2, gap: 210 * millisecond, isSlow: true},
-		"pauses below the election":  {tickCount: 4, gap: 290 * millisecond, isSlow: true},
-		"slow disk":                  {gap: tick, isWaitingForDisk: true, isSlow: true},
-		"one stall in each second":   {tickCount: 40, gap: 200 * millisecond},
-		"one pause of a whole guest": {tickCount: 50, gap: 10 * time.Second},
+		"idle":                         {},
+		"CPU quota of 40%":             {leader: machine{cpuStall: stall{60 * millisecond, 100 * millisecond}}, isDemoted: true},
+		"50 ms of each 250 ms":         {leader: machine{cpuStall: stall{200 * millisecond, 250 * millisecond}}, isDemoted: true},
+		"pauses below the election":    {leader: machine{cpuStall: stall{270 * millisecond, 370 * millisecond}}, isDemoted: true},
+		"steal time":                   {leader: machine{wakeUpDelay: 2 * millisecond}, isDemoted: true},
+		"slow disk":                    {leader: machine{logWriteTime: 25 * millisecond}, isDemoted: true},
+		"short disk stalls":            {leader: machine{diskStall: stall{24 * millisecond, 25 * millisecond}}, isDemoted: true},
+		"long disk stalls":             {leader: machine{diskStall: stall{450 * millisecond, 1125 * millisecond}}, isDemoted: true},
+		"one pause of a whole guest":   {leader: machine{cpuStall: stall{10 * time.Second, time.Hour}}},
+		"one stall in each 5 s":        {leader: machine{cpuStall: stall{250 * millisecond, 5 * time.Second}}},
+		"slightly slower disk":         {leader: machine{logWriteTime: 500 * microsecond}},
+		"overload":                     {leader: machine{queueTime: 50 * millisecond}},
+		"overload that delays threads": {leader: machine{queueTime: 50 * millisecond, wakeUpDelay: millisecond}},
+		"shared scheduling delays":     {leader: machine{wakeUpDelay: 25 * millisecond}, isShared: true},
+		"shared CPU stalls":            {leader: machine{cpuStall: stall{100 * millisecond, 140 * millisecond}}, isShared: true},
+		"shared slow disk":             {leader: machine{logWriteTime: 25 * millisecond}, isShared: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var meter Meter
-			var slowAt time.Duration
-			for now, index := tick, 0; now < time.Minute; index++ {
-				if meter.NoteTick(now, c.isWaitingForDisk); slowAt == 0 && meter.IsSlow() {
-					slowAt = now
-				}
-				if now += tick; index%(c.tickCount+1) == c.tickCount {
-					now += c.gap - tick
+			leader, follower := test.leader, machine{logWriteTime: 200 * microsecond}
+			if leader.logWriteTime += follower.logWriteTime; test.isShared {
+				follower = leader
+			}
+			var selector Selector
+			var demotedAt time.Duration
+			for now := WindowLength; now < time.Minute && demotedAt == 0; now += WindowLength {
+				reports := map[uint64]Report{2: {LocalDelay: follower.runWindow(now, false).LocalDelay}}
+				if selector.NoteLeaderWindow(leader.runWindow(now, true), reports); selector.TryDemote(reports, now) != 0 {
+					demotedAt = now
 				}
 			}
-			require.Equal(t, c.isSlow, slowAt != 0)
-			require.Less(t, slowAt, 3500*millisecond)
-			require.Equal(t, c.isFast, meter.IsFast())
+			require.Equal(t, test.isDemoted, demotedAt != 0)
+			require.Less(t, demotedAt, 3500*millisecond)
 		})
 	}
+}
+
+func TestWindowWithoutAWriteDoesNotFavorTheFollower(t *testing.T) {
+	var meter Meter
+	meter.LogWrites.AddSample(10 * millisecond)
+	meter.EndWindow(WindowLength, false)
+	require.Zero(t, meter.EndWindow(WindowLength, true).LocalDelay)
+	require.Equal(t, 10*millisecond, meter.EndWindow(WindowLength, false).LocalDelay)
 }

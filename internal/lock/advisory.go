@@ -30,8 +30,11 @@ func (l HeldLock) conflictsWith(other HeldLock) bool {
 type Advisory struct {
 	*AdvisoryTable
 	inode uint64
-	// WrapGrant, if not nil, runs each attempt to commit a grant. That attempt waits for no other holder.
+	// WrapGrant, if not nil, runs each attempt to commit a grant. That attempt waits for no other holder. It can also grant other
+	// requests for the inode, so WrapGrant must be equivalent for all of them.
 	WrapGrant func(ctx context.Context, commit func() error) error
+	// NoteGrant, if not nil, follows the commit inside WrapGrant. Its error is the result of the request.
+	NoteGrant func() error
 	// IsHolder means that the owner of the request holds a lock, so what blocks equal requests may not block this one.
 	IsHolder bool
 }
@@ -63,8 +66,8 @@ type lockChange struct {
 	locks meta.AdvisoryLocks
 	// isGrant requires that no other node was granted a lock meanwhile.
 	isGrant bool
-	// queueKey, if not empty, is deleted unless the change stays in memory.
-	queueKey string
+	// queueKeys is sorted. They are deleted unless the change stays in memory.
+	queueKeys []string
 	// isClaim means that a reservation has excluded the grants of other nodes.
 	isClaim bool
 	// startsTimeSlice takes the delegation for the requests that wait on this node.
@@ -189,7 +192,7 @@ func (a Advisory) TryLock(ctx context.Context, request meta.AdvisoryLock) error 
 		} else if conflict != nil {
 			return syscall.EAGAIN
 		}
-		if err := a.grantLock(ctx, state, request, lockChange{}); !errors.Is(err, kv.ErrConflict) {
+		if err := a.grantLock(ctx, state, request); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 		if err := wait.Backoff(ctx, attempt); err != nil {
@@ -198,15 +201,39 @@ func (a Advisory) TryLock(ctx context.Context, request meta.AdvisoryLock) error 
 	}
 }
 
-func (a Advisory) grantLock(ctx context.Context, state *advisoryState, request meta.AdvisoryLock, change lockChange) error {
-	if change.locks, change.isGrant = AddRange(state.own, request), true; len(change.locks) > maxAdvisoryLocks {
-		return syscall.ENOLCK
+func planGrant(state *advisoryState, request meta.AdvisoryLock) (lockChange, error) {
+	change := lockChange{locks: AddRange(state.own, request), isGrant: true}
+	if len(change.locks) > maxAdvisoryLocks {
+		return lockChange{}, syscall.ENOLCK
 	}
-	commit := func() error { return a.replaceOwnLocks(state, change) }
+	return change, nil
+}
+
+func (a Advisory) grantLock(ctx context.Context, state *advisoryState, request meta.AdvisoryLock) error {
+	change, err := planGrant(state, request)
+	if err != nil {
+		return err
+	}
+	return a.wrapGrant(ctx, func() error {
+		if err := a.replaceOwnLocks(state, change); err != nil {
+			return err
+		}
+		return a.noteGrant()
+	})
+}
+
+func (a Advisory) wrapGrant(ctx context.Context, commit func() error) error {
 	if a.WrapGrant != nil {
 		return a.WrapGrant(ctx, commit)
 	}
 	return commit()
+}
+
+func (a Advisory) noteGrant() error {
+	if a.NoteGrant != nil {
+		return a.NoteGrant()
+	}
+	return nil
 }
 
 // Unlock removes ranges from the locks of their owners. It first calls prepare, at least
@@ -261,9 +288,14 @@ func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operati
 		operation.Put(a.getOwnKey(), change.locks.Encode())
 	}
 	next := *state
-	if next.own, next.isReserved = change.locks, false; change.queueKey != "" {
-		operation.Delete(change.queueKey)
-		next.queue = slices.DeleteFunc(slices.Clone(state.queue), func(r queuedRequest) bool { return r.key == change.queueKey })
+	if next.own, next.isReserved = change.locks, false; len(change.queueKeys) > 0 {
+		for _, key := range change.queueKeys {
+			operation.Delete(key)
+		}
+		next.queue = slices.DeleteFunc(slices.Clone(state.queue), func(r queuedRequest) bool {
+			_, isDeleted := slices.BinarySearch(change.queueKeys, r.key)
+			return isDeleted
+		})
 	}
 	successors := a.listSuccessors(&next)
 	successors = successors[:min(len(successors), maxInlineWakeUps)]

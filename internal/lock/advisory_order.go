@@ -41,13 +41,66 @@ func (a Advisory) hasRemoteWaiter(state *advisoryState) bool {
 	return slices.ContainsFunc(state.queue, func(r queuedRequest) bool { return r.Incarnation != a.incarnation.ID })
 }
 
-// listHeldLocks returns the locks of state, without delegations.
-func (a Advisory) listHeldLocks(state *advisoryState) []HeldLock {
-	held := append(make([]HeldLock, 0, len(state.foreign)+len(state.own)), state.foreign...)
-	for _, lock := range state.own {
-		held = append(held, HeldLock{lock, a.incarnation.ID})
+// blockerIndex has what can block a request in one advisoryState.
+type blockerIndex struct {
+	// own and foreign omit the delegations.
+	own, foreign lockIndex
+	delegations  []HeldLock
+	// unblocked has the queued requests that no held lock blocks, in queue order.
+	unblocked lockIndex
+	// unblockedCounts has the number of those ahead of each key of the queue, and unblockedCount their total.
+	unblockedCounts map[string]int
+	unblockedCount  int
+}
+
+func (a Advisory) indexBlockers(state *advisoryState) *blockerIndex {
+	b := &blockerIndex{unblockedCounts: make(map[string]int, len(state.queue))}
+	indexHeldLocks := func(locks []HeldLock) lockIndex {
+		for _, lock := range locks {
+			if lock.IsDelegation() {
+				b.delegations = append(b.delegations, lock)
+			}
+		}
+		return newLockIndex(slices.DeleteFunc(locks, HeldLock.IsDelegation))
 	}
-	return slices.DeleteFunc(held, HeldLock.IsDelegation)
+	own := make([]HeldLock, len(state.own))
+	for index, lock := range state.own {
+		own[index] = HeldLock{lock, a.incarnation.ID}
+	}
+	b.own, b.foreign = indexHeldLocks(own), indexHeldLocks(slices.Clone(state.foreign))
+	var unblocked []HeldLock
+	for _, r := range state.queue {
+		if b.unblockedCounts[r.key] = len(unblocked); b.findHeldConflict(r.HeldLock, nil) == nil {
+			unblocked = append(unblocked, r.HeldLock)
+		}
+	}
+	b.unblocked, b.unblockedCount = newLockIndex(unblocked), len(unblocked)
+	return b
+}
+
+// findHeldConflict prefers the lock of another incarnation.
+func (b *blockerIndex) findHeldConflict(request HeldLock, isAccepted func(*indexedLock) bool) *indexedLock {
+	if conflict := b.foreign.findConflict(request, isAccepted); conflict != nil {
+		return conflict
+	}
+	return b.own.findConflict(request, isAccepted)
+}
+
+// findBlocker returns the incarnation of a held lock, or of an unblocked request ahead of key, that conflicts with request, or 0.
+// A key that is not in the queue follows all requests. The locks and requests of the incarnation ignoredID do not count.
+func (b *blockerIndex) findBlocker(request HeldLock, key string, ignoredID uint64) uint64 {
+	if conflict := b.findHeldConflict(request, func(held *indexedLock) bool { return held.Incarnation != ignoredID }); conflict != nil {
+		return conflict.Incarnation
+	}
+	aheadCount, isQueued := b.unblockedCounts[key]
+	if !isQueued {
+		aheadCount = b.unblockedCount
+	}
+	isAhead := func(other *indexedLock) bool { return other.position < aheadCount && other.Incarnation != ignoredID }
+	if conflict := b.unblocked.findConflict(request, isAhead); conflict != nil {
+		return conflict.Incarnation
+	}
+	return 0
 }
 
 // listSuccessors returns the other incarnations with a request for which only their own node can be a blocker.
@@ -55,15 +108,10 @@ func (a Advisory) listSuccessors(state *advisoryState) (successors []uint64) {
 	if !a.hasRemoteWaiter(state) {
 		return nil
 	}
-	blockers := a.listHeldLocks(state)
-	heldCount := len(blockers)
+	blockers := a.indexBlockers(state)
 	for _, r := range state.queue {
-		isRemoteBlocker := func(other HeldLock) bool { return other.Incarnation != r.Incarnation && r.conflictsWith(other) }
-		if r.Incarnation != a.incarnation.ID && !slices.Contains(successors, r.Incarnation) && !slices.ContainsFunc(blockers, isRemoteBlocker) {
+		if r.Incarnation != a.incarnation.ID && !slices.Contains(successors, r.Incarnation) && blockers.findBlocker(r.HeldLock, r.key, r.Incarnation) == 0 {
 			successors = append(successors, r.Incarnation)
-		}
-		if !slices.ContainsFunc(blockers[:heldCount], r.conflictsWith) {
-			blockers = append(blockers, r.HeldLock)
 		}
 	}
 	return successors

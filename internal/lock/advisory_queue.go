@@ -1,7 +1,6 @@
 package lock
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -113,7 +112,7 @@ func (q *advisoryQueue) failWaiters(err error) {
 	}
 }
 
-// serveGroups takes one step: it tries a grant, returns the delegation, stores positions, or waits for a wake-up.
+// serveGroups takes one step: it tries a batch of grants, returns the delegation, stores positions, or waits for a wake-up.
 func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
 	ctx := q.incarnation.Lifetime
 	state, err := q.getStateForClaim(ctx, true)
@@ -121,29 +120,36 @@ func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
 		return err
 	}
 	var blockers []uint64
-	held := q.listHeldLocks(state)
-	isUnblocked := make([]bool, len(state.queue))
-	for index, r := range state.queue {
-		isUnblocked[index] = !slices.ContainsFunc(held, r.conflictsWith)
-	}
+	var grants []pendingGrant
+	index := q.indexBlockers(state)
 	for _, g := range groups {
-		w, call := q.selectWaiter(g, state)
+		w, call := q.selectWaiter(g, index)
 		if w == nil {
 			continue
 		}
 		request := HeldLock{w.request, q.incarnation.ID}
-		switch blocker := findBlocker(request, g.key, held, state.queue, isUnblocked); {
+		switch blocker := index.findBlocker(request, g.key, 0); {
 		case !state.covers(w.request) || (state.isInMemory && blocker != 0 && blocker != q.incarnation.ID):
-			return q.returnDelegation(ctx)
+			if len(grants) == 0 {
+				return q.returnDelegation(ctx)
+			}
 		case blocker != 0:
 			g.markBlocked()
 			blockers = append(blockers, blocker)
-		case q.findConflict(state, request) != nil:
+		case slices.ContainsFunc(index.delegations, request.conflictsWith):
 			q.startRecall(state.delegates)
-		default:
-			q.tryGrant(state, g, w, call)
-			return nil
+		case !slices.ContainsFunc(grants, func(earlier pendingGrant) bool {
+			return request.conflictsWith(HeldLock{earlier.waiter.request, q.incarnation.ID})
+		}):
+			grants = append(grants, pendingGrant{g, w, call})
 		}
+		if len(grants) == maxGrantsPerCommit || (len(grants) > 0 && state.isReserved) {
+			break
+		}
+	}
+	if len(grants) > 0 {
+		q.tryGrants(state, grants)
+		return nil
 	}
 	if state.isReserved {
 		return q.endReservation(ctx, state.ownRevision)
@@ -185,32 +191,17 @@ func (q *advisoryQueue) waitForPredecessor(predecessor *queuedRequest) error {
 
 // selectWaiter returns the first waiter of g that is not cancelled, or nil. If a lock blocks that one, it prefers
 // a waiter that owns that lock.
-func (q *advisoryQueue) selectWaiter(g *waiterGroup, state *advisoryState) (*advisoryWaiter, *lockCall) {
+func (q *advisoryQueue) selectWaiter(g *waiterGroup, blockers *blockerIndex) (*advisoryWaiter, *lockCall) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index := slices.IndexFunc(g.waiters, func(w *advisoryWaiter) bool { return w.call != nil })
 	if index < 0 {
 		return nil, nil
 	}
-	if conflict := q.findConflict(state, HeldLock{g.waiters[index].request, q.incarnation.ID}); conflict != nil && conflict.Incarnation == q.incarnation.ID {
+	if conflict := blockers.own.findConflict(HeldLock{g.waiters[index].request, q.incarnation.ID}, nil); conflict != nil {
 		index = max(index, slices.IndexFunc(g.waiters, func(w *advisoryWaiter) bool { return w.call != nil && w.request.Owner == conflict.Owner }))
 	}
 	return g.waiters[index], g.waiters[index].call
-}
-
-// findBlocker returns the incarnation of a held lock, or of an unblocked request ahead of key, that conflicts with request, or 0.
-func findBlocker(request HeldLock, key string, held []HeldLock, queue []queuedRequest, isUnblocked []bool) uint64 {
-	if index := slices.IndexFunc(held, request.conflictsWith); index >= 0 {
-		return held[index].Incarnation
-	}
-	for index, earlier := range queue {
-		if earlier.key == key {
-			break
-		} else if isUnblocked[index] && earlier.conflictsWith(request) {
-			return earlier.Incarnation
-		}
-	}
-	return 0
 }
 
 func (q *advisoryQueue) startRecall(delegates []uint64) {
@@ -222,27 +213,6 @@ func (q *advisoryQueue) startRecall(delegates []uint64) {
 			}
 		}()
 	}
-}
-
-func (q *advisoryQueue) tryGrant(state *advisoryState, g *waiterGroup, w *advisoryWaiter, call *lockCall) {
-	call.granting.MustLock()
-	defer call.granting.Unlock()
-	if call.isCancelled {
-		return
-	}
-	q.mutex.Lock()
-	change := lockChange{queueKey: g.key, startsTimeSlice: len(g.waiters) >= minWaitersForTimeSlice}
-	q.mutex.Unlock()
-	err := call.advisory.grantLock(call.ctx, state, w.request, change)
-	if errors.Is(err, kv.ErrConflict) {
-		return
-	} else if err == nil && !state.isInMemory {
-		g.key = ""
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	g.waiters, q.groups = removeElement(g.waiters, w), append(removeElement(q.groups, g), g)
-	call.result <- err
 }
 
 // enqueueGroups stores positions for up to kv.MaxWidth groups that have none.

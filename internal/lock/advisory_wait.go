@@ -66,7 +66,7 @@ func (a Advisory) lockWithoutQueue(ctx context.Context, request meta.AdvisoryLoc
 	} else if len(state.queue) > 0 || !state.covers(request) || a.findConflict(state, HeldLock{request, a.incarnation.ID}) != nil {
 		return kv.ErrConflict
 	}
-	return a.grantLock(ctx, state, request, lockChange{})
+	return a.grantLock(ctx, state, request)
 }
 
 func (a Advisory) waitInQueue(ctx context.Context, call *lockCall, request meta.AdvisoryLock) error {

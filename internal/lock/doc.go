@@ -7,7 +7,8 @@
 // inodes are taken in order of inode number.
 //
 // Lock order: lockCall.granting, what Advisory.WrapGrant takes, activity.mutex, then AdvisoryTable.mutex or
-// Manager.mutex, then Manager.listenerMutex.
+// Manager.mutex, then Manager.listenerMutex. The goroutine of a queue, which alone takes both, also locks further
+// lockCall.granting mutexes inside WrapGrant.
 //
 // # Recalls
 //

@@ -92,6 +92,7 @@ func (e *txnEncoder) appendQuery(branch byte, query Query) {
 		e.AppendInteger(rangeKeysOnly, int64(protowire.EncodeBool(query.KeysOnly)))
 		e.AppendInteger(rangeCountOnly, int64(protowire.EncodeBool(query.CountOnly)))
 		e.AppendInteger(wire.FieldReadLease, int64(query.LeaseScope))
+		e.AppendInteger(wire.FieldLeaseSubject, int64(query.LeaseSubject))
 	})
 }
 

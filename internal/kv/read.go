@@ -29,6 +29,8 @@ type Query struct {
 	KeysOnly   bool
 	CountOnly  bool
 	LeaseScope LeaseScope
+	// LeaseSubject, unless it is 0, replaces LeaseScope. It asks for a lease if the key exists, which AskForFormerHolders finds under this subject.
+	LeaseSubject uint64
 }
 
 // Get returns the query for one key.

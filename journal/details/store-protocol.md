@@ -29,6 +29,8 @@ The client sends `leasefs frames 1` and four CRLF, and the server repeats that. 
 | `PutRequest` | 2 asks for a lease on the written key | |
 | `TxnResponse` | The duration in nanoseconds, counted from before the request was sent. Absent if nothing was granted | A bitmap of the leased queries |
 
+Field 14 of a `RangeRequest` replaces field 15. It asks for a lease if the key exists, and is the varint under which writes find that lease. Replicas of 0.6.0 ignore it, and grant none.
+
 A write can ask for the holders of unreleased leases. Field 11 of its `TxnRequest` has pairs
 of varints. The first has the revisions before which this client, and all that matter to it, have released their leases. Each other has
 the varint with which a leased value begins, and its lowest revision. In field 11 of the `TxnResponse`, bit 63 is set, and for each holder the bit of

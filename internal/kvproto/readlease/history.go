@@ -101,18 +101,17 @@ func (h *history) lockShard(subject uint64) *historyShard {
 	return s
 }
 
-// recordLease precedes the grant on an encoded KeyValue, so a write that sees the lease also sees the record.
-func (h *history) recordLease(holder, member uint64, pair string, readRevision int64) {
-	subject, modRevision := wire.DecodeSubject(pair)
-	s := h.lockShard(subject)
+// recordLease precedes the grant, so a write that sees the lease also sees the record.
+func (h *history) recordLease(granted formerLease) {
+	s := h.lockShard(granted.subject)
 	defer s.mutex.Unlock()
-	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{subject, holder, member, modRevision, s.leases[last].readRevision}) {
-		s.leases[last].readRevision = max(s.leases[last].readRevision, readRevision)
+	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{granted.subject, granted.holder, granted.member, granted.modRevision, s.leases[last].readRevision}) {
+		s.leases[last].readRevision = max(s.leases[last].readRevision, granted.readRevision)
 		return
 	} else if len(s.leases) >= s.compactionLength {
 		h.compactShard(s)
 	}
-	s.leases = append(s.leases, formerLease{subject, holder, member, modRevision, readRevision})
+	s.leases = append(s.leases, granted)
 }
 
 // isReleased requires mutex.

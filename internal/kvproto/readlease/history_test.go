@@ -24,7 +24,8 @@ func recordMemberLease(table *Table, holder, member uint64, revision int64) {
 	var pair wire.Encoder
 	pair.AppendInteger(fieldModRevision, revision)
 	pair.AppendBytes(fieldValue, string(binary.AppendUvarint(nil, testSubject)))
-	table.history.recordLease(holder, member, string(pair.Buffer), revision)
+	subject, modRevision := wire.DecodeSubject(string(pair.Buffer))
+	table.history.recordLease(formerLease{subject, holder, member, modRevision, revision})
 }
 
 // reportedWrite is a write that asks for the holders of testSubject, and is applied at testRevision.

@@ -10,6 +10,7 @@
 package readlease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -47,10 +48,10 @@ func getDuration(request *wire.Operation) time.Duration {
 }
 
 // account is the unit of suspension. A lease on an absent or written key is speculative, and its
-// conflicts leave the holder's other leases available.
+// conflicts leave the holder's other leases available. So do those of a lease with an explicit subject.
 type account struct {
-	holder        uint64
-	isSpeculative bool
+	holder                            uint64
+	isSpeculative, hasExplicitSubject bool
 }
 
 type lease struct {
@@ -144,9 +145,10 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 			if revision == 0 {
 				revision = wire.DecodeRevision(buffer[offset:])
 			}
-			table.history.recordLease(request.Holder, request.HolderMember, pair, revision)
+			subject, modRevision := wire.DecodeSubject(pair)
+			table.history.recordLease(formerLease{cmp.Or(request.Success[index].LeaseSubject, subject), request.Holder, request.HolderMember, modRevision, revision})
 		}
-		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists}, request.Success[index].Key, mark, duration) {
+		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists, request.Success[index].LeaseSubject != 0}, request.Success[index].Key, mark, duration) {
 			bitmap[index/8] |= 1 << (index % 8)
 			byteCount = index/8 + 1
 		}
@@ -183,7 +185,7 @@ func (table *Table) tryLeasePuts(request *wire.Operation, branch []wire.Operatio
 	for index := range branch {
 		operation := &branch[index]
 		if operation.Kind == wire.KindPut && operation.LeaseScope != wire.LeaseNever &&
-			(operation.Lease != 0 || !table.tryAddLease(account{request.Holder, true}, operation.Key, table.GetMark(), getDuration(request))) {
+			(operation.Lease != 0 || !table.tryAddLease(account{request.Holder, true, false}, operation.Key, table.GetMark(), getDuration(request))) {
 			return false
 		}
 		if !table.tryLeasePuts(request, operation.Success) {

@@ -2,12 +2,15 @@ package wire
 
 import "iter"
 
-// These fields extend etcd's messages for package readlease. The numbers 13 and 14 are reserved for 0.4, whose nodes
+// These fields extend etcd's messages for package readlease. In a TxnRequest and a TxnResponse, the numbers 13 and 14 are reserved for 0.4, whose nodes
 // and replicas thus take a peer of this version for one of 0.3, which records no leases.
 const (
 	// FieldReadLease is the client's holder id in a TxnRequest, a LeaseScope in a RangeRequest or PutRequest, and
 	// the duration of the granted leases in a TxnResponse, in nanoseconds.
 	FieldReadLease = 15
+	// FieldLeaseSubject in a RangeRequest implies LeaseIfPresent, and replaces the subject that DecodeSubject returns. It is sent without
+	// FieldReadLease, so a replica that does not know it grants no lease.
+	FieldLeaseSubject = 14
 	// FieldLeaseDuration is the requested duration in a TxnRequest, in nanoseconds.
 	FieldLeaseDuration = 12
 	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read.

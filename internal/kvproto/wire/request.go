@@ -75,7 +75,9 @@ type Operation struct {
 	LeaseDuration        time.Duration
 	// HolderQueries is the transaction's FieldFormerHolders.
 	HolderQueries string
-	LeaseScope    LeaseScope
+	// LeaseSubject is a range's FieldLeaseSubject, or 0.
+	LeaseSubject uint64
+	LeaseScope   LeaseScope
 
 	Kind                                      Kind
 	PrevKV, KeysOnly, CountOnly, Serializable bool
@@ -203,6 +205,8 @@ func parseRange(operation *Operation, message string) error {
 			selection.MaxCreate = field.Integer
 		case FieldReadLease:
 			operation.LeaseScope = LeaseScope(field.Integer)
+		case FieldLeaseSubject:
+			operation.LeaseScope, operation.LeaseSubject = LeaseIfPresent, uint64(field.Integer)
 		}
 	}
 	if operation.Key != "" && (uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE)) {

@@ -19,10 +19,13 @@ func (n *File) MayLackAppend(offset uint64) bool {
 
 // IncludeAppend follows the buffering of an append that the kernel has sent at offset, and precedes its reply.
 func (m *Manager) IncludeAppend(ctx context.Context, n *File, offset uint64) {
-	if n.MayLackAppend(offset) {
-		_ = m.Refresh(ctx, n) // The append has taken effect, and a maintenance pass repeats a failed refresh.
-	} else {
+	switch {
+	case !n.MayLackAppend(offset):
 		n.ForgetRefreshedSize(offset)
+	case n.subscription.IsRefreshDelegated():
+		n.MarkStale()
+	default:
+		_ = m.Refresh(ctx, n) // The append has taken effect, and a maintenance pass repeats a failed refresh.
 	}
 }
 

@@ -101,6 +101,7 @@ func (n *File) NoteVersions(known, record *meta.Inode) {
 
 // Refresh returns once the kernel's size and permissions of a file are from after the start of the call.
 func (m *Manager) Refresh(ctx context.Context, n *File) error {
+	n.subscription.NoteRefresh()
 	return n.refreshes.RunUntil(ctx, n.refreshRequestCount.Add(1), func() (int64, error) {
 		for attempt := 0; ; attempt++ {
 			requestCount := n.refreshRequestCount.Load()
@@ -208,10 +209,15 @@ type KernelUpdate struct {
 
 // RefreshAfterOpen precedes the reply to a readable OPEN. Its subscription covers no change since the GETATTR of that call.
 func (m *Manager) RefreshAfterOpen(ctx context.Context, n *File) error {
-	if n.size.isReported.Load() && !n.mayBeStale.Load() && !n.refreshes.IsRunning() {
+	if n.size.isReported.Load() && !n.isRefreshDue() {
 		return nil
 	}
 	return m.Refresh(ctx, n)
+}
+
+// isRefreshDue reports whether the kernel's copy may be out of date for a handle that depends on it now.
+func (n *File) isRefreshDue() bool {
+	return (n.mayBeStale.Load() || n.refreshes.IsRunning()) && !n.subscription.IsRefreshDelegated()
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a

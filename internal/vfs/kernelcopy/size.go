@@ -168,7 +168,7 @@ func (o OwnStat) waitForReturn(ctx context.Context, observe func(kernelcall.Prog
 func (n *File) NeedsSizeCheck(size uint64) bool {
 	n.size.isReported.Store(true)
 	n.size.noteReport(size)
-	mayRace := n.size.hasRequestedFill.Load() || n.mayBeStale.Load() || n.refreshes.IsRunning() || n.getSizeLimit() < size
+	mayRace := n.size.hasRequestedFill.Load() || n.isRefreshDue() || n.getSizeLimit() < size
 	if !mayRace || n.size.isConfirmed(size) {
 		return false
 	}

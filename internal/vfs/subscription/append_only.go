@@ -108,8 +108,10 @@ func (m *Manager) commitDelegated(operation *kv.Operation, change txn.Change) (t
 	if !m.config.Locks.TryRequireDelegates(operation, n.inode.GetNumber(), o.getKnownSubscribers()) {
 		return txn.Revision{}, kv.ErrConflict
 	}
+	prepared := m.prepareDelegatedRefresh(n)
 	revision, err := m.config.Transactions.Commit(operation)
 	if err == nil {
+		m.confirmDelegatedRefresh(n, prepared)
 		o.noteChange(change, revision, false, operation.GetFormerHolders())
 	}
 	return revision, err

@@ -45,7 +45,7 @@ func (m *Manager) notifyOrDelegate(ctx context.Context, n *File, round lock.Roun
 		if err := m.deleteDelegateKey(n); err != nil {
 			return lock.Subscribers{}, err
 		}
-		start := m.incarnation.Now()
+		start, prepared := m.incarnation.Now(), m.prepareDelegatedRefresh(n)
 		subscribers, err := m.notifyInEpoch(ctx, n, round)
 		switch now := m.incarnation.Now(); {
 		case errors.Is(err, lock.ErrPostponed):
@@ -55,6 +55,7 @@ func (m *Manager) notifyOrDelegate(ctx context.Context, n *File, round lock.Roun
 			continue
 		case err != nil:
 		case subscribers.IsDelegated:
+			m.confirmDelegatedRefresh(n, prepared)
 			p.isBusyUntil, p.isUselessUntil = now+overlapMemory, 0
 		case isPostponed:
 			p.roundDuration, p.isUselessUntil = now-start, now+overlapMemory

@@ -42,8 +42,9 @@ type subscription struct {
 	hold    alloc.Hold
 	horizon *alloc.Horizon
 	// hasEndedEpoch means that endSubscriptionEpoch has succeeded under hold.
-	hasEndedEpoch bool
-	reuse         subscriptionReuse
+	hasEndedEpoch    bool
+	reuse            subscriptionReuse
+	delegatedRefresh delegatedRefresh
 }
 
 // getState reports whether the file has a readable handle, and whether s has written its key.
@@ -66,6 +67,7 @@ func (u *subscription) releaseIfClosed(n *File) {
 	if u.cancelDeferral(n); u.manager != nil {
 		u.manager.deleteKeyLater(n)
 		u.manager, u.revision, u.isKeyAppendOnly = nil, txn.Revision{}, false
+		u.delegatedRefresh.invalidate()
 	}
 }
 
@@ -138,7 +140,7 @@ func (m *Manager) SubscribeInBackground(n *File) {
 }
 
 func (m *Manager) queueRefreshIfStale(n *File) {
-	if m.files.MayBeStale(n.inode) {
+	if m.files.MayBeStale(n.inode) && !n.IsRefreshDelegated() {
 		m.config.Cache.RunInQueue(m.config.Refreshes, n.inode, &n.isRefreshQueued, func() {
 			if n.HasReader() {
 				_ = m.subscribeAndRefresh(m.incarnation.Lifetime, n) // After a failure, the next maintenance pass tries again.
@@ -256,6 +258,7 @@ func (m *Manager) noteSubscription(n *File, revision txn.Revision, isAppendOnly 
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.notedKeyCount = u.plannedKeyCount
+	u.delegatedRefresh.invalidate()
 	if u.manager, u.revision, u.isKeyAppendOnly = m, revision, isAppendOnly; u.hasKey(m) {
 		u.cancelDeferral(n)
 	}

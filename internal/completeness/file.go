@@ -484,7 +484,7 @@ func (f *File) IsDue(record *meta.Inode, incarnation uint64, hasAppenderKey bool
 	defer f.mutex.Unlock()
 	stored := GetEntry(record, incarnation)
 	kind, sharesLog := f.getEntry(record, incarnation)
-	isInKey := hasAppenderKey && kind == meta.Update && stored == meta.Finished
+	isInKey := kind == meta.Update && stored == meta.Finished && (hasAppenderKey || f.areUnfinishedWritersRegistering())
 	isNewFile := record.LostWrites.Kind == meta.NewFile || slices.ContainsFunc(record.UnfinishedWriters, func(writer meta.UnfinishedWriter) bool {
 		return writer.Kind == meta.NewFile && writer.Incarnation != incarnation
 	})

@@ -76,6 +76,8 @@ type Writer struct {
 	hasFailedWithoutMark bool
 	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
 	hasSeenOtherWriter bool
+	// isRegistering is from NoteRegistration.
+	isRegistering bool
 	// observer, unless it is nil, has reportedExposure.
 	observer         ExposureObserver
 	reportedExposure Exposure

@@ -83,7 +83,10 @@ func (h *Handle) announceAppender(ctx context.Context, s *session) error {
 	}
 	if !errors.Is(err, appendlog.ErrSharedAppend) {
 		return err
-	} else if err := s.appender.Register(ctx, &n.appends); err != nil {
+	}
+	n.completeness.NoteRegistration(&h.writer, true)
+	err = s.appender.Register(ctx, &n.appends)
+	if n.completeness.NoteRegistration(&h.writer, false); err != nil {
 		return err
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)

@@ -22,6 +22,7 @@ type subscriptionReuse struct {
 
 // KeepReusedSubscription precedes the close of a readable handle. After several under a key, less than subscriptionReusePeriod apart,
 // the node itself counts as a reader for that long. A program that polls a changing file then needs no commits for each open.
+// Each close extends that time for an append-only key. Any other must end, or one reader would have an appender notified of every save.
 func (m *Manager) KeepReusedSubscription(n *File) {
 	u := &n.subscription
 	u.mutex.Lock()
@@ -41,10 +42,21 @@ func (m *Manager) KeepReusedSubscription(n *File) {
 	m.config.Table.Retain(n.inode)
 	go func() {
 		defer m.config.Table.Release(n.inode)
-		_ = wait.Sleep(m.incarnation.Lifetime, subscriptionReusePeriod)
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.reuse.isKept, u.readerCount = false, u.readerCount-1
-		u.releaseIfClosed(n)
+		for delay := subscriptionReusePeriod; delay > 0; delay = m.tryEndReuse(n) {
+			_ = wait.Sleep(m.incarnation.Lifetime, delay)
+		}
 	}()
+}
+
+// tryEndReuse returns the time for which the subscription is still kept, or 0 once it is not.
+func (m *Manager) tryEndReuse(n *File) (remaining time.Duration) {
+	u := &n.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if remaining = u.reuse.closedAt + subscriptionReusePeriod - m.incarnation.Now(); remaining > 0 && u.isKeyAppendOnly && m.incarnation.Lifetime.Err() == nil {
+		return remaining
+	}
+	u.reuse.isKept, u.readerCount = false, u.readerCount-1
+	u.releaseIfClosed(n)
+	return 0
 }

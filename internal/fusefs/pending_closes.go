@@ -23,6 +23,8 @@ type pendingCloses struct {
 	// startedCount and finishedCount count the requests that can occupy one of the kernel's background slots.
 	startedCount, finishedCount atomic.Uint64
 	lastMarker                  atomic.Uint64
+	// heldCount is the number of running calls of tryHoldClose.
+	heldCount atomic.Int32
 
 	mutex sync.Mutex
 	// markers has a channel for each marker in the kernel's queue.
@@ -81,7 +83,7 @@ func (p *pendingCloses) noteRequest(r transport.Request, files *handleTable[open
 	// READ and WRITE have the handle at the same offset.
 	file := files.get(transport.CastPrefix[fuse.ReleaseIn](r).Fh)
 	if file != nil && header.Opcode == transport.OpRelease {
-		file.NoteRelease()
+		file.noteReleaseRequest()
 	}
 	if file != nil && file.hasRequestedLock.Load() {
 		inode, _ := file.Identify()

@@ -30,6 +30,7 @@ const (
 	BeforeEarlyReadReply  Name = "before-early-read-reply"
 	BeforeRecall          Name = "before-recall"
 	BeforeHandleClose     Name = "before-handle-close"
+	DuringHeldClose       Name = "during-held-close"
 	BeforeRejoin          Name = "before-rejoin"
 	BeforeFence           Name = "before-fence"
 	AfterFence            Name = "after-fence"

@@ -51,9 +51,9 @@ func (c cluster) getCommitCount(nodeIndex int) int {
 
 const outputCount = 200
 
-// openOutputs returns outputCount new files on node 0, which have a buffered write each.
-func (c cluster) openOutputs() (outputs []*os.File) {
-	for index := range outputCount {
+// openOutputs returns count new files on node 0, which have a buffered write each.
+func (c cluster) openOutputs(count int) (outputs []*os.File) {
+	for index := range count {
 		outputs = append(outputs, testfs.OpenFile(c.t, c.GetMount(0, fmt.Sprint(index)), os.O_CREATE|os.O_WRONLY|os.O_TRUNC))
 		testfs.WriteAt(c.t, outputs[index], 0, "content")
 	}
@@ -62,41 +62,53 @@ func (c cluster) openOutputs() (outputs []*os.File) {
 
 func TestStartOfAChildCostsLittleForEachOpenOutput(t *testing.T) {
 	c := startCluster(t, 1)
-	c.openOutputs()
+	c.openOutputs(outputCount)
 	count := c.countReadCalls(func() { testfs.RunScript(t, "/", "true") })
-	knownbug.ExpectViolation(t, "E350", symptomCost, checkCost("read calls", count, 25*outputCount))
+	require.NoError(t, checkCost("read calls", count, 25*outputCount))
 }
 
+// The other outputs stay open, because the node scans a table of a few hundred descriptors, which costs less than a second commit.
 func TestCloseCostsLittleBesideManyOutputs(t *testing.T) {
 	c := startCluster(t, 1)
-	outputs := c.openOutputs()
+	outputs := c.openOutputs(4 * outputCount)[:outputCount]
 	count := c.countReadCalls(func() {
 		for _, output := range outputs {
 			require.NoError(t, output.Close())
 		}
 	})
-	knownbug.ExpectViolation(t, "E351", symptomCost, checkCost("read calls", count, 25*outputCount))
+	defer c.GetNode(0).Kill() // The other closes are not measured.
+	require.NoError(t, checkCost("read calls", count, 25*outputCount))
+}
+
+func TestReplacementOfADescriptorCostsLittleBesideManyOutputs(t *testing.T) {
+	c := startCluster(t, 1)
+	outputs := c.openOutputs(4 * outputCount)[:10]
+	count := c.countReadCalls(func() {
+		for _, output := range outputs {
+			require.NoError(t, unix.Dup3(unix.Stdin, int(output.Fd()), unix.O_CLOEXEC))
+		}
+	})
+	defer c.GetNode(0).Kill() // The other closes are not measured.
+	knownbug.ExpectViolation(t, "E420", symptomCost, checkCost("read calls", count, 25*len(outputs)))
 }
 
 func TestCloseCostsLittleBesideManyThreads(t *testing.T) {
 	const threadCount = 200
-	knownbug.ExpectViolationInAttempts(t, "E352", symptomCost, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 1)
-		var started sync.WaitGroup
-		started.Add(threadCount)
-		for range threadCount {
-			go func() {
-				runtime.LockOSThread() // The thread ends with the goroutine.
-				started.Done()
-				<-t.Context().Done()
-			}()
-		}
-		started.Wait()
-		output := testfs.OpenFile(t, c.GetMount(0, "output"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
-		testfs.WriteAt(t, output, 0, "content")
-		time.Sleep(time.Second)
-		return checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2)
-	})
+	c := startCluster(t, 1)
+	var started sync.WaitGroup
+	started.Add(threadCount)
+	for range threadCount {
+		go func() {
+			runtime.LockOSThread() // The thread ends with the goroutine.
+			started.Done()
+			<-t.Context().Done()
+		}()
+	}
+	started.Wait()
+	output := testfs.OpenFile(t, c.GetMount(0, "output"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
+	testfs.WriteAt(t, output, 0, "content")
+	time.Sleep(time.Second)
+	require.NoError(t, checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2))
 }
 
 func TestReadOfAHardLinkedFileNeedsNoCommit(t *testing.T) {

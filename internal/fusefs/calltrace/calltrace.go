@@ -6,7 +6,7 @@
 // If the tracer dies, the thread gets EIO once it has stopped. Before that, it is killed, unless the call has SurvivesTracer. With a
 // Delegate, the tracer is another process, and the death of this one gives EIO at any time.
 //
-// Each Stop has a thread of its own, and the package has no locks.
+// Each Stop and each Hold has a thread of its own, and the package has no locks.
 package calltrace
 
 import (
@@ -71,6 +71,11 @@ func Stop(call Call, decide func(context.Context) Action) error {
 
 // traceCall passes the result of Stop to noteAttach, and returns when the thread is no longer a tracee.
 func traceCall(call Call, decide func(context.Context) Action, noteAttach func(error)) {
+	attachAndRun(call, noteAttach, func() error { return runStop(call, decide) })
+}
+
+// attachAndRun calls run on the tracing thread if the next stop is at the end of call. run detaches, or returns an error.
+func attachAndRun(call Call, noteAttach func(error), run func() error) {
 	stoppedCount.Add(1)
 	defer stoppedCount.Add(-1)
 	if call.Is32Bit && !supports32BitCalls {
@@ -103,7 +108,7 @@ func traceCall(call Call, decide func(context.Context) Action, noteAttach func(e
 		noteAttach(err)
 	}
 	if err == nil {
-		err = runStop(call, decide)
+		err = run()
 	}
 	// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.
 	for err != nil && !errors.Is(err, errExited) {

@@ -69,7 +69,7 @@ func (r *Reader) cacheCallFile(file callFile, evictsExited bool) {
 	set := &r.callFiles[file.thread%callFileSetCount]
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	for len(set.files) == callFilesPerSet || (evictsExited && len(set.files) > 0 && r.hasExited(set.files[0].thread)) {
+	for len(set.files) == callFilesPerSet || (evictsExited && len(set.files) > 0 && r.HasExited(set.files[0].thread)) {
 		_ = unix.Close(set.files[0].descriptor)
 		set.files = slices.Delete(set.files, 0, 1)
 	}
@@ -90,7 +90,8 @@ func (r *Reader) closeCallFiles() (closedCount int) {
 	return closedCount
 }
 
-func (r *Reader) hasExited(thread uint32) bool {
+// HasExited is false for a zombie.
+func (r *Reader) HasExited(thread uint32) bool {
 	return unix.Access(r.getThreadPath(thread, ""), unix.F_OK) != nil
 }
 

@@ -26,7 +26,7 @@ var compatCalls = []struct{ x86, arm, native uint64 }{
 	{301, 328, unix.SYS_UNLINKAT}, {302, 329, unix.SYS_RENAMEAT}, {353, 382, unix.SYS_RENAMEAT2}, {303, 330, unix.SYS_LINKAT},
 	{92, 92, unix.SYS_TRUNCATE}, {193, 193, unix.SYS_TRUNCATE}, {306, 333, unix.SYS_FCHMODAT}, {298, 325, unix.SYS_FCHOWNAT},
 	{320, 348, unix.SYS_UTIMENSAT}, {412, 412, unix.SYS_UTIMENSAT},
-	{36, 36, unix.SYS_SYNC}, {344, 373, unix.SYS_SYNCFS},
+	{6, 6, unix.SYS_CLOSE}, {36, 36, unix.SYS_SYNC}, {344, 373, unix.SYS_SYNCFS},
 	{226, 226, unix.SYS_SETXATTR}, {227, 227, unix.SYS_LSETXATTR}, {229, 229, unix.SYS_GETXATTR}, {230, 230, unix.SYS_LGETXATTR},
 	{232, 232, unix.SYS_LISTXATTR}, {233, 233, unix.SYS_LLISTXATTR}, {235, 235, unix.SYS_REMOVEXATTR}, {236, 236, unix.SYS_LREMOVEXATTR},
 }

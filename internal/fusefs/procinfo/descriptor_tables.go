@@ -159,10 +159,18 @@ func (c *descriptorTables) readInfo(table *descriptorTable, number int, buffer [
 
 // isLarge is a guess, which is false while a scan has the table of thread.
 func (c *descriptorTables) isLarge(thread uint32) bool {
+	length, _ := c.getLength(thread)
+	return length >= minLargeTableLength
+}
+
+// getLength returns the number of descriptors that the last scan of thread has seen.
+func (c *descriptorTables) getLength(thread uint32) (length int, isKnown bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	table := c.idle[thread]
-	return table != nil && len(table.entries) >= minLargeTableLength
+	if table := c.idle[thread]; table != nil {
+		return len(table.entries), true
+	}
+	return 0, false
 }
 
 // takeTable returns nil if thread has no idle table.

@@ -1,6 +1,9 @@
 package procinfo
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+)
 
 const (
 	// lowestShellDescriptor is the argument of F_DUPFD with which shells save a descriptor.
@@ -32,13 +35,44 @@ func (r *Reader) FindLikelyDescriptors(thread uint32, inode uint64) (descriptors
 	return descriptors
 }
 
-// listLikelyNumbers returns the numbers that had inode, and the free ones that a new duplicate would get.
-func (t *descriptorTable) listLikelyNumbers(inode uint64) (numbers []int) {
+// FindKnownDescriptors returns the subset of FindWritableDescriptors that the last scan of thread has seen. Unlike FindLikelyDescriptors,
+// it leaves the table to concurrent callers, such as the children of one parent.
+func (r *Reader) FindKnownDescriptors(thread uint32, inode uint64) (descriptors []WritableDescriptor) {
+	for _, number := range r.tables.listKnownNumbers(thread, inode) {
+		if info, _ := r.readThreadFile(thread, "fdinfo/"+strconv.Itoa(number)); parseInode([]byte(info)) == inode {
+			descriptors = appendIfWritable(descriptors, number, []byte(info))
+		}
+	}
+	return descriptors
+}
+
+func (c *descriptorTables) listKnownNumbers(thread uint32, inode uint64) []int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	table := c.idle[thread]
+	if table == nil {
+		return nil
+	}
+	numbers := table.listKnownNumbers(inode)
+	if len(numbers) > 0 {
+		table.idleTimer.Reset(tableIdleTimeout)
+	}
+	return numbers
+}
+
+// listKnownNumbers returns the numbers that had inode.
+func (t *descriptorTable) listKnownNumbers(inode uint64) (numbers []int) {
 	for _, entry := range t.entries {
 		if entry.inode == inode {
 			numbers = append(numbers, entry.number)
 		}
 	}
+	return numbers
+}
+
+// listLikelyNumbers returns the numbers that had inode, and the free ones that a new duplicate would get.
+func (t *descriptorTable) listLikelyNumbers(inode uint64) []int {
+	numbers := t.listKnownNumbers(inode)
 	for _, number := range [...]int{0, lowestShellDescriptor} {
 		index, _ := t.findEntry(number)
 		for remainingCount := freeNumberCount; remainingCount > 0; number++ {

@@ -35,18 +35,33 @@ func repeatUntilStable(list func() (processes []uint32, isComplete bool)) []uint
 
 // ListDescendants returns the children of process, their children, and so on.
 func (r *Reader) ListDescendants(process uint32) []uint32 {
+	descendants, _ := r.listDescendants(process, unlimitedCost)
+	return descendants
+}
+
+// listDescendants fails as soon as the processes and threads that it knows of exceed maxCost.
+func (r *Reader) listDescendants(process uint32, maxCost int) (descendants []uint32, isListed bool) {
 	if _, isKnown := r.readThreadFile(process, fmt.Sprintf("task/%d/children", process)); !isKnown { // It needs CONFIG_PROC_CHILDREN.
-		return slices.DeleteFunc(r.ListProcesses(), func(other uint32) bool { return other == process || !slices.Contains(r.ListLineage(other), process) })
+		others := r.ListProcesses()
+		if len(others)*lineageCost > maxCost {
+			return nil, false
+		}
+		return slices.DeleteFunc(others, func(other uint32) bool { return other == process || !slices.Contains(r.ListLineage(other), process) }), true
 	}
 	processes := []uint32{process}
-	for index := 0; index < len(processes); index++ {
+	for index, threadCount := 0, 0; index < len(processes); index++ {
+		if maxCost != unlimitedCost {
+			if threadCount += r.countThreads(processes[index]); threadCount*threadCost+len(processes)*descendantCost > maxCost {
+				return nil, false
+			}
+		}
 		for _, child := range repeatUntilStable(func() ([]uint32, bool) { return r.listChildren(processes[index]), false }) {
 			if !slices.Contains(processes, child) {
 				processes = append(processes, child)
 			}
 		}
 	}
-	return processes[1:]
+	return processes[1:], true
 }
 
 func (r *Reader) listChildren(process uint32) (children []uint32) {

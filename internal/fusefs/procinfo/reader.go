@@ -36,6 +36,7 @@ type Reader struct {
 	ids            idSampler
 	lineages       lineageCache
 	processGuesses processGuesses
+	closeCounts    closeCounts
 	ownMounts      ownMountTable
 	blocked        blockedInspections
 }

@@ -16,9 +16,7 @@ import (
 const (
 	// maxSampleInterval is too short for thread ids to wrap around and pass their former value.
 	maxSampleInterval = 300 * time.Millisecond
-	// Costs are in calls of probeThread. ListDescendants has threadCost for each thread, and as much as two for the process.
-	threadCost, lineageCost = 64, 128
-	processGuessCount       = 64
+	processGuessCount = 64
 )
 
 // IDPosition is a state of the kernel's allocator of thread ids. The zero value is unknown.
@@ -69,15 +67,25 @@ func (r *Reader) ReadIDPosition() IDPosition {
 // ListNewDescendants returns at least the descendants of process that have started since start, as have all processes between
 // them and it. It inspects either the new ids or the children of each thread, whichever costs less.
 func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
+	descendants, _ := r.listNewDescendants(process, start, unlimitedCost)
+	return descendants
+}
+
+// TryListNewDescendants is ListNewDescendants, unless that and a scan of each result would cost more than a commit.
+func (r *Reader) TryListNewDescendants(process uint32, start IDPosition) (descendants []uint32, isListed bool) {
+	return r.listNewDescendants(process, start, maxCheapCost)
+}
+
+func (r *Reader) listNewDescendants(process uint32, start IDPosition, maxCost int) (descendants []uint32, isListed bool) {
 	end := r.ReadIDPosition()
 	ranges, isKnown := r.findAssignedIDs(start, end)
 	if !isKnown {
-		return r.ListDescendants(process)
+		return r.listDescendants(process, maxCost)
 	}
-	getBudget := sync.OnceValue(func() int { return threadCost * (r.countThreads(process) + 2) })
+	getBudget := sync.OnceValue(func() int { return min(threadCost*(r.countThreads(process)+2), maxCost) })
 	cost := ranges[0].countIDs() + ranges[1].countIDs()
 	if cost > threadCost && cost > getBudget() {
-		return r.ListDescendants(process)
+		return r.listDescendants(process, maxCost)
 	}
 	var processes []uint32
 	for _, ids := range ranges {
@@ -85,12 +93,21 @@ func (r *Reader) ListNewDescendants(process uint32, start IDPosition) []uint32 {
 			if r.probeThread(id, id) == unix.ESRCH || r.isInUnrelatedSession(id, process, ranges) {
 				continue
 			} else if cost += lineageCost; cost > getBudget() {
-				return r.ListDescendants(process)
+				return r.listDescendants(process, maxCost)
 			}
 			processes = append(processes, id)
 		}
 	}
-	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) })
+	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) }), true
+}
+
+// IsChildless is true only if process has one thread and no child. That thread must wait for a reply, so that it starts neither.
+func (r *Reader) IsChildless(process uint32) bool {
+	if !r.isHost || r.countThreads(process) != 1 {
+		return false
+	}
+	children, isKnown := r.readThreadFile(process, fmt.Sprintf("task/%d/children", process))
+	return isKnown && children == ""
 }
 
 // isInUnrelatedSession is true only if no chain of new processes leads from ancestor to process. Each link of such a chain keeps the

@@ -1,0 +1,130 @@
+package fusefs
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// Where the search for other descriptors would cost more than a commit, the kernel tells whether a close(2) is the last. The node answers the
+// FLUSH early, and holds the thread with ptrace at the end of the call. If the kernel has queued the RELEASE by then, the close is the last.
+// Otherwise the search decides after all, because a mapping or a running call also delays the RELEASE.
+//
+//   - The writes are published before the reply, which inotify reports as the close. Only the finish of the file takes a second commit.
+//   - The reply is EIO, and the tracer replaces it with the result of the flush. So no death of the node lets the close succeed early.
+//   - Package vfs sees the flush and then the release, as for any close. The handler of the RELEASE waits, with no lock of the kernel.
+
+// maxHeldCloses limits the tracing threads, and keeps the waiting RELEASE requests below minBackgroundLimit. Further closes share a scan.
+const maxHeldCloses = 128
+
+// heldCloses has the held closes of one handle.
+type heldCloses struct {
+	// running grows only before the reply to a FLUSH, and so before the RELEASE.
+	running sync.WaitGroup
+
+	// mutex is a leaf.
+	mutex      sync.Mutex
+	count      int
+	isReleased bool
+}
+
+// updateHeldCloses announces the release to package vfs once it has arrived and no close is held.
+func (f *openFile) updateHeldCloses(countChange int, isRelease bool) {
+	h := &f.heldCloses
+	h.mutex.Lock()
+	h.count, h.isReleased = h.count+countChange, h.isReleased || isRelease
+	isDue := h.isReleased && h.count == 0
+	if h.mutex.Unlock(); isDue {
+		f.NoteRelease()
+	}
+}
+
+// noteReleaseRequest does not block.
+func (f *openFile) noteReleaseRequest() { f.updateHeldCloses(0, true) }
+
+func (f *openFile) hasReleaseRequest() bool {
+	f.heldCloses.mutex.Lock()
+	defer f.heldCloses.mutex.Unlock()
+	return f.heldCloses.isReleased
+}
+
+// tryHoldClose reports whether it has answered the FLUSH and completed the close. Otherwise it has at most published the writes of handle.
+func (o *operations) tryHoldClose(cancel <-chan struct{}, claim *transport.ReplyClaim, in *fuse.FlushIn, handle *openFile) bool {
+	s := o.server
+	defer s.closes.heldCount.Add(-1)
+	if s.closes.heldCount.Add(1) > maxHeldCloses || claim.IsAbandoned() {
+		return false
+	}
+	call, isClose := s.proc.ReadUntracedClose(interruption(cancel), in.Pid)
+	if !isClose || handle.PublishBeforeFlush(interruption(cancel)) != nil {
+		return false
+	}
+	held, err := calltrace.Hold(calltrace.Call{
+		Thread: in.Pid, Is32Bit: call.Is32Bit, IsWaiting: func() bool { return !claim.IsAbandoned() && !s.device.HasEnded() },
+	})
+	if err != nil {
+		return false
+	} else if !claim.TryAcquire() { // The killed thread has got EIO.
+		held.Release(unix.EIO)
+		return false
+	}
+	handle.heldCloses.running.Add(1)
+	defer handle.heldCloses.running.Done()
+	handle.updateHeldCloses(1, false)
+	s.device.WriteReply(transport.EncodeStatus(in.Unique, fuse.EIO))
+	in.Unique = answeredEarly
+	hook.Pause(hook.DuringHeldClose)
+
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	thread := in.Pid
+	go func() {
+		if s.waitForBlockedKill(ctx, thread) {
+			held.Release(unix.EIO)
+			stop()
+		}
+	}()
+	err = o.completeHeldClose(ctx, held, in, handle)
+	handle.updateHeldCloses(-1, false)
+	if ctx.Err() == nil {
+		held.Release(unix.Errno(toStatus(err)))
+	}
+	return true
+}
+
+func (o *operations) completeHeldClose(ctx context.Context, held calltrace.HeldCall, in *fuse.FlushIn, handle *openFile) error {
+	inode, _ := handle.Identify()
+	if waitForChannel(ctx, held.Stopped) == nil && !handle.hasReleaseRequest() {
+		_, _ = o.server.waitForMarker(ctx, inode) // After a failure, the search decides.
+	}
+	isLast := handle.hasReleaseRequest()
+	if !isLast {
+		var endClose func()
+		isLast, endClose = handle.descriptors.IsLastClose(o.server.proc, in.Pid, o.newDescriptorMatcher(handle, in), func(<-chan struct{}) {})
+		defer endClose()
+		if !o.server.proc.IsStoppedByTracer(in.Pid) { // An exit can have hidden its descriptors and children from the search.
+			handle.descriptors.AddUnknownHolder()
+			isLast = handle.hasReleaseRequest()
+		}
+	}
+	handle.NoteInheritance(!handle.hasReleaseRequest() && handle.descriptors.MayBeInherited())
+	o.descriptorProbes.waitForInode(ctx, inode)
+	return o.flushHandle(ctx, in, handle, isLast)
+}
+
+// waitForBlockedKill reports whether a signal ends the held thread while the node is blocked, as abandonIfKilled does. It is false once ctx ends.
+func (s *Server) waitForBlockedKill(ctx context.Context, thread uint32) bool {
+	for wait.Sleep(ctx, killPollInterval) == nil {
+		if s.isBlocked() && (s.mayAbandon(thread, transport.OpFlush) || (s.proc.IsStoppedByTracer(thread) && s.proc.StoppedThreadHasFatalSignal(thread))) {
+			return true
+		}
+	}
+	return false
+}

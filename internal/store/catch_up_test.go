@@ -49,3 +49,41 @@ func TestEmptiedReplicaCatchesUpFromTheLogOnDisk(t *testing.T) {
 	leader, _ := cluster.findRoles()
 	require.Contains(t, leader.process.ReadLog(), "log read for a follower")
 }
+
+// The leader's checkpoints drop the missed entries from its memory, and so do those of its successor.
+func TestReplicaThatWasDownCatchesUpFromTheLogOnDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		retainedLog                string
+		killsLeader, needsSnapshot bool
+	}{
+		"follower":         {retainedLog: "1MiB"},
+		"leader":           {retainedLog: "1MiB", killsLeader: true},
+		"beyond the limit": {retainedLog: "64KiB", killsLeader: true, needsSnapshot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, 3, "LEASEFS_CHECKPOINT_INTERVAL=100ms", "LEASEFS_RETAINED_LOG="+test.retainedLog)
+			leader, followers := cluster.findRoles()
+			victim, endpoint := followers[0], followers[1]
+			if test.killsLeader {
+				victim = leader
+			}
+			victim.process.Kill()
+			time.Sleep(2 * time.Second) // It no longer counts as responsive.
+			for index := range 80 {     // These fill more than two segments.
+				value := make([]byte, 256<<10)
+				rand.Read(value)
+				endpoint.putKey(t, fmt.Sprint("key", index%2), string(value))
+			}
+			for index := range 10 {
+				time.Sleep(100 * time.Millisecond)
+				endpoint.putKey(t, fmt.Sprint("new", index), "")
+			}
+			cluster.startReplica(victim)
+			cluster.waitUntilHealthy()
+			cluster.requireEqualStates()
+			require.Equal(t, test.needsSnapshot, strings.Contains(victim.process.ReadLog(), "snapshot installed"))
+		})
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/leasefs/leasefs/internal/aligned"
 )
 
+// readPieceSize is the most that an append finds ahead of it in the disk's queue.
+const readPieceSize = 256 << 10
+
 // ReadEntries returns the consecutive entries from index on that one segment holds. An entry that a later one has
 // replaced is still in its segment, so isCommitted must tell them apart. It may run beside Append.
 func (log *Log) ReadEntries(index uint64, isCommitted func(index, term uint64) bool) ([]*raftpb.Entry, error) {
@@ -69,7 +72,9 @@ func readWithoutCache(path string) ([]byte, error) {
 	var data []byte
 	if err == nil {
 		data = aligned.Allocate(int(info.Size())&^(blockSize-1), blockSize)
-		_, err = file.ReadAt(data, 0)
+	}
+	for offset := 0; offset < len(data) && err == nil; offset += readPieceSize {
+		_, err = file.ReadAt(data[offset:min(offset+readPieceSize, len(data))], int64(offset))
 	}
 	return data, errors.Join(err, file.Close())
 }

@@ -131,7 +131,7 @@ func (replica *Replica) attachProposals(committed []*raftpb.Entry, entries []sta
 	for index := range entries {
 		entries[index].Outcomes = replica.takeOutcomes(entryID{entries[index].Term, entries[index].Index})
 		if own := replica.findBatch(committed[index]); own != nil {
-			replica.meter.Commits.AddSample(wait.GetMonotonicTime() - own.queuedAt)
+			replica.noteAppliedBatch(wait.GetMonotonicTime()-own.queuedAt, len(committed[index].Data)+entryOverheadBytes)
 			entries[index].Results, proposals = own.entry.Results, append(proposals, replica.takeBatch(own)...)
 		}
 	}

@@ -35,6 +35,7 @@ type peerLink struct {
 	// responses is the other direction of the connection that has brought the peer's latest appends, or nil.
 	responses      *peer.Sender
 	unsentOutcomes []byte
+	paced          pacedAppends
 }
 
 func (link *peerLink) stopSenders() {
@@ -73,6 +74,7 @@ func (replica *Replica) queueMessage(link *peerLink, message *raftpb.Message) {
 		sender = link.log
 	}
 	switch {
+	case message.GetType() == raftpb.MsgApp && replica.tryPaceAppend(link, message):
 	case !sender.TryQueue(message):
 		replica.raw.ReportUnreachable(message.GetTo())
 	case message.GetType() == raftpb.MsgApp && replica.deferred.slowCommitCount < slowCommitLimit && replica.mayDeferAppend(message.GetTo()):

@@ -27,5 +27,6 @@ var (
 
 var (
 	localDelaySeconds    = promauto.NewGauge(prometheus.GaugeOpts{Name: "leasefs_store_local_delay_seconds", Help: "Part of a commit that this replica's wake-ups and log writes would cause, in the last second."})
+	catchUpRate          = promauto.NewGauge(prometheus.GaugeOpts{Name: "leasefs_store_catch_up_bytes_per_second", Help: "Limit on what the leader sends to followers that are catching up; 0 if none applies."})
 	commitLatencySeconds = promauto.NewGauge(prometheus.GaugeOpts{Name: "leasefs_store_commit_latency_seconds", Help: "Mean latency of a commit in the last second, by which the leader is chosen; 0 on a follower."})
 )

@@ -137,6 +137,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		// The context returns the send time. Index, otherwise unused, keeps Raft's commit index.
 		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
 		message.LogTerm = new(replica.applied.Index) // See successionState.
+		message.RejectHint = new(replica.advanceCommonIndex())
 		fallthrough
 	case raftpb.MsgApp:
 		if replica.isDiskStalled() || replica.abandonedTerm == replica.hardState.Term {
@@ -168,6 +169,7 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 		}
 		replica.voteEmbargo = readBootTime() + voteEmbargoDuration
 		replica.lag.NoteProgress(replica.applied.Index, message.GetLogTerm(), wait.GetBootTime())
+		replica.commonIndex = max(replica.commonIndex, message.GetRejectHint())
 		if message.GetIndex() > replica.lastEntry.Index {
 			replica.fail(ErrLogRegressed)
 			return

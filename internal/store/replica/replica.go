@@ -55,7 +55,7 @@ type Config struct {
 	// CheckpointInterval is the longest time between two checkpoints of the state.
 	CheckpointInterval time.Duration
 	// RetainedLogBytes is how much of the log before the last checkpoint stays in memory for a
-	// replica that is down. One that needs more gets a snapshot.
+	// replica that is down. retainedDiskFactor times that may stay on disk. One that needs more gets a snapshot.
 	RetainedLogBytes int
 	// RuntimeDirectory holds the log high-water mark. It must be on tmpfs.
 	RuntimeDirectory string
@@ -90,7 +90,7 @@ type Status struct {
 // messages, so there is no hand-off to a Raft goroutine. One goroutine at a time appends to the log and
 // one applies; see storageQueue. Another executes the leader's entries while they
 // are replicated, and another writes checkpoints. Lock order: receiveMutex, mutex, then a Sender's,
-// coldQueue.mutex or identityFile.mutex.
+// the pacer's, coldQueue.mutex or identityFile.mutex.
 type Replica struct {
 	Engine *state.Engine
 
@@ -149,6 +149,8 @@ type Replica struct {
 	electionState
 	diskStallState
 	successionState
+	catchUpState
+	retentionState
 	transferState
 	leaseState
 	proposalState

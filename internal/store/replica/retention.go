@@ -19,24 +19,48 @@ const (
 	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
 	scanEntryCount     = 512
 	entryOverheadBytes = 160
+	// retainedDiskFactor times Config.RetainedLogBytes may stay on disk for a replica that is down.
+	retainedDiskFactor = 64
 )
 
+// retentionState lets every replica keep the log for one that is down, because any of them may lead when that returns.
+type retentionState struct {
+	// commonIndex is the last entry that a leader knew to be stored by all members. RejectHint of a heartbeat carries it. It decides only
+	// what stays on disk: after a wrong value, a follower gets a snapshot.
+	commonIndex uint64
+}
+
+// advanceCommonIndex returns commonIndex. The caller is the leader, and holds mutex.
+func (replica *Replica) advanceCommonIndex() uint64 {
+	index := replica.hardState.Commit
+	replica.raw.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
+	replica.commonIndex = max(replica.commonIndex, index)
+	return replica.commonIndex
+}
+
 // trimLog drops the entries up to checkpointIndex that no follower needs, except Config.RetainedLogBytes in memory.
-// Those that a follower needs stay on disk.
+// Those that a follower needs stay on disk, within a lower limit if it is down.
 func (replica *Replica) trimLog(checkpointIndex uint64) error {
-	neededIndex := uint64(math.MaxUint64)
+	neededIndex, commonIndex := uint64(math.MaxUint64), uint64(math.MaxUint64)
 	replica.driveRaft(func() {
 		checkpointIndex = min(checkpointIndex, replica.raw.BasicStatus().Applied)
-		neededIndex = replica.findNeededIndex()
+		neededIndex, commonIndex = replica.findNeededIndex(), replica.commonIndex
 	})
 	diskIndex, memoryNeededIndex := checkpointIndex, uint64(math.MaxUint64)
 	if neededIndex+1 < replica.log.GetReleasedIndex() && neededIndex < checkpointIndex {
 		memoryNeededIndex = neededIndex
 	} else if neededIndex < checkpointIndex {
-		if err := replica.checkRetention(neededIndex); err != nil {
+		if err := replica.checkRetention(neededIndex, math.MaxUint64); err != nil {
 			slog.Warn("a follower is too slow to catch up from the log, and gets a snapshot", "error", err)
 		} else {
 			diskIndex = neededIndex
+		}
+	}
+	if maxBytes := retainedDiskFactor * uint64(replica.config.RetainedLogBytes); maxBytes > 0 && commonIndex < diskIndex && commonIndex+1 >= replica.log.GetReleasedIndex() {
+		if err := replica.checkRetention(commonIndex, maxBytes); err != nil {
+			slog.Warn("a replica has been down or behind for too long to catch up from this one's log", "error", err)
+		} else {
+			diskIndex = commonIndex
 		}
 	}
 	replica.log.Release(diskIndex)
@@ -64,15 +88,15 @@ func (replica *Replica) findNeededIndex() uint64 {
 	return neededIndex
 }
 
-// checkRetention fails if the log after index should not stay on disk. A follower that lags by twice the size of the state
+// checkRetention fails if the log after index exceeds maxBytes, or should not stay on disk. A follower that lags by twice the size of the state
 // takes entries more slowly than they arrive. The log also leaves as much space free as it takes.
-func (replica *Replica) checkRetention(index uint64) error {
+func (replica *Replica) checkRetention(index, maxBytes uint64) error {
 	var usage unix.Statfs_t
 	if err := unix.Statfs(replica.config.State.Directory, &usage); err != nil {
 		return err
 	}
 	logBytes, stateBytes, freeBytes := replica.log.CountBytesFrom(index), replica.Engine.GetStatistics().DiskBytes, usage.Bavail*uint64(usage.Bsize)
-	if logBytes > min(2*stateBytes+maxCatchUpBytes, freeBytes) {
+	if logBytes > min(2*stateBytes+maxCatchUpBytes, freeBytes, maxBytes) {
 		return fmt.Errorf("it needs %d bytes of the log, the state has %d bytes, and %d bytes are free", logBytes, stateBytes, freeBytes)
 	}
 	return nil

@@ -34,10 +34,11 @@ type successionState struct {
 	chosenSuccessor, chosenTerm uint64
 }
 
-// runDelayMeter samples the wake-up delay, and ends the windows. It sleeps in the kernel, because the runtime's timers are up to
+// runDelayMeter samples the wake-up delay, and ends the windows and the pacer's intervals. It sleeps in the kernel, because the runtime's timers are up to
 // a millisecond late in an idle process, and punctual in a busy one.
 func (replica *Replica) runDelayMeter() error {
-	for windowStart := wait.GetMonotonicTime(); replica.ctx.Err() == nil; {
+	windowStart := wait.GetMonotonicTime()
+	for intervalStart := windowStart; replica.ctx.Err() == nil; {
 		deadline := wait.GetMonotonicTime() + tickInterval
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(tickInterval.Nanoseconds())), nil) // An interrupted sleep gives no sample.
 		now := wait.GetMonotonicTime()
@@ -47,6 +48,10 @@ func (replica *Replica) runDelayMeter() error {
 		}
 		if replica.isLeader() {
 			replica.lag.NoteProgress(replica.applied.Index, replica.applied.Index, wait.GetBootTime())
+		}
+		if now-intervalStart >= catchup.PacingInterval {
+			replica.endPacingInterval(now - intervalStart)
+			intervalStart = now
 		}
 		if now-windowStart >= slowness.WindowLength {
 			replica.endWindow(now - windowStart)

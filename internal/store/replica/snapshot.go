@@ -95,7 +95,7 @@ func (replica *Replica) sendSnapshot(message *raftpb.Message, address string, he
 	}
 	defer connection.Close()
 	connection.Timeout = transferTimeout
-	err = replica.WriteArchive(connection, func(metadata state.Metadata) error {
+	err = replica.WriteArchive(&pacedWriter{ctx: replica.ctx, pacer: &replica.pacer, connection: connection}, func(metadata state.Metadata) error {
 		if metadata.Term > message.GetTerm() {
 			return ErrNotLeader
 		}

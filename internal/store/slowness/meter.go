@@ -34,7 +34,8 @@ func (s *Samples) AddSample(duration time.Duration) {
 	s.sumSquareSeconds += duration.Seconds() * duration.Seconds()
 }
 
-func (s *Samples) computeMean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
+// ComputeMean returns 0 without a sample.
+func (s *Samples) ComputeMean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
 
 // computeResidual returns the mean time for which a request that arrives at a random instant of windowLength waits for the end of a
 // sample. The mean alone would hide a stall, during which only one sample is taken. The samples must not overlap.
@@ -63,15 +64,15 @@ type Meter struct {
 // EndWindow evaluates and clears the samples of the last windowLength.
 func (m *Meter) EndWindow(windowLength time.Duration, isLeader bool) Window {
 	// A sparse write can fall into different windows on two replicas. A window without one must not favor the follower.
-	logWriteMean := m.LogWrites.computeMean()
+	logWriteMean := m.LogWrites.ComputeMean()
 	lastLogWriteMean := cmp.Or(logWriteMean, m.lastLogWriteMean)
 	if !isLeader {
 		logWriteMean = lastLogWriteMean
 	}
 	residual := m.WakeUps.computeResidual(windowLength) + m.LogWrites.computeResidual(windowLength)
-	window := Window{LocalDelay: wakeUpCount*m.WakeUps.computeMean() + logWriteMean + residual}
+	window := Window{LocalDelay: wakeUpCount*m.WakeUps.ComputeMean() + logWriteMean + residual}
 	if isLeader {
-		window.Latency, window.NetworkFloor = m.Commits.computeMean()+m.RoundTrips.computeMean()+residual, 2*m.RoundTrips.minimum
+		window.Latency, window.NetworkFloor = m.Commits.ComputeMean()+m.RoundTrips.ComputeMean()+residual, 2*m.RoundTrips.minimum
 	}
 	*m = Meter{lastLogWriteMean: lastLogWriteMean}
 	return window

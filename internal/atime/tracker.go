@@ -16,6 +16,8 @@ const (
 	// StoreDelay is how long a read stays in memory if the stored time is younger than MaxAge, and after a failed attempt.
 	// A file that is removed meanwhile costs no commit.
 	StoreDelay = 30 * time.Second
+	// EarlyStoreDelay replaces StoreDelay for the first read of a new file while most such files outlive StoreDelay.
+	EarlyStoreDelay = 2 * time.Second
 
 	// GroupSize is the number of updates that share one read of the store. Their commits fit in one transaction.
 	GroupSize = 112
@@ -42,16 +44,20 @@ type CommitFunc func(ctx context.Context) error
 
 type entry struct {
 	Read
-	dueAt time.Time
+	dueAt    time.Time
+	schedule schedule
 	// A stored entry stays until the next pass, for attributes that were read before its commit.
 	isStored bool
 }
 
+func (e entry) getRegularDueAt() time.Time { return e.dueAt.Add(StoreDelay - e.schedule.getDelay()) }
+
 // Tracker holds a node's reads until they are stored. Its zero value is ready, and it is safe for concurrent use.
 type Tracker struct {
 	// mutex is a leaf.
-	mutex   sync.Mutex
-	entries map[uint64]entry
+	mutex    sync.Mutex
+	entries  map[uint64]entry
+	survival survivalEstimate
 }
 
 // NoteRead records a read at now of an inode with the stored times observed.
@@ -67,9 +73,10 @@ func (t *Tracker) NoteRead(inode uint64, observed Times, now int64) {
 	}
 	next := entry{Read: Read{Time: now, Observed: observed}, dueAt: time.Now()}
 	if exists && !previous.isStored && !observed.isExpired(now) {
-		next.dueAt = previous.dueAt
+		next.dueAt = previous.getRegularDueAt() // A file that keeps changing gets no early attempts.
 	} else if !observed.isExpired(now) {
-		next.dueAt = next.dueAt.Add(StoreDelay)
+		next.schedule = t.survival.selectSchedule(observed, now)
+		next.dueAt = next.dueAt.Add(next.schedule.getDelay())
 	}
 	if t.entries == nil {
 		t.entries = map[uint64]entry{}
@@ -106,7 +113,7 @@ func (t *Tracker) FlushAll(ctx context.Context, now int64, plan PlanFunc) {
 
 type dueRead struct {
 	inode uint64
-	Read
+	entry
 }
 
 func (t *Tracker) flush(ctx context.Context, now int64, dueBy time.Time, plan PlanFunc) {
@@ -118,6 +125,9 @@ func (t *Tracker) flush(ctx context.Context, now int64, dueBy time.Time, plan Pl
 		}
 		commits, err := planGroup(ctx, now, group, plan)
 		for index, due := range group {
+			if err == nil && due.schedule == sampled {
+				t.addSample(commits[index] != nil)
+			}
 			if err != nil || commits[index] == nil {
 				t.finishAttempt(due, err == nil)
 				continue
@@ -150,22 +160,34 @@ func (t *Tracker) listDueReads(dueBy time.Time) (reads []dueRead) {
 		if noted.isStored {
 			delete(t.entries, inode)
 		} else if !noted.dueAt.After(dueBy) {
-			reads = append(reads, dueRead{inode, noted.Read})
+			reads = append(reads, dueRead{inode, noted})
 		}
 	}
 	if len(t.entries) == 0 {
-		t.entries = nil // A map keeps the memory of its greatest size.
+		t.entries = nil                 // A map keeps the memory of its greatest size.
+		t.survival = survivalEstimate{} // The next reads may be those of another job.
 	}
 	t.mutex.Unlock()
 	slices.SortFunc(reads, func(x, y dueRead) int { return cmp.Compare(x.inode, y.inode) })
 	return reads
 }
 
+func (t *Tracker) addSample(needsCommit bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.survival.addSample(needsCommit)
+}
+
 func (t *Tracker) finishAttempt(due dueRead, isStored bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if noted, exists := t.entries[due.inode]; exists {
-		noted.dueAt, noted.isStored = time.Now().Add(StoreDelay), isStored && noted.Read == due.Read
+		if noted.schedule == early { // An early attempt does not postpone the regular one.
+			noted.dueAt = noted.getRegularDueAt()
+		} else {
+			noted.dueAt = time.Now().Add(StoreDelay)
+		}
+		noted.schedule, noted.isStored = regular, isStored && noted.Read == due.Read
 		t.entries[due.inode] = noted
 	}
 }

@@ -77,7 +77,8 @@ func (fs *FileSystem) planAccessTimes(ctx context.Context, updates []atime.Updat
 	for index, update := range updates {
 		queries[index] = kv.Get(meta.ClassInode.Key(update.Inode))
 	}
-	snapshot, err := fs.client.Read(ctx, queries...)
+	// The store may have to read each key from its disk, for which no call's read must wait.
+	snapshot, err := fs.client.ReadAlone(ctx, queries...)
 	if err != nil {
 		return nil, err
 	}

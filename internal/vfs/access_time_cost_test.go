@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,5 +99,45 @@ func TestAccessTimesShareNoTransactionWithACall(t *testing.T) {
 		threads.Wait()
 		require.Positive(t, accessCount.Load())
 		require.LessOrEqual(t, accessCount.Load(), int64(2*fileCount/atime.GroupSize), "transactions with access times")
+	})
+}
+
+// The store may read each key of such a request from its disk, and a call would wait for all of them.
+func TestAccessTimesShareNoReadWithACall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
+		var requestCount, lookupTime, accessTime, accessCount atomic.Int64
+		var inodeKey atomic.Pointer[string]
+		v.Store.OnRange = func(request *pb.RangeRequest) {
+			if key := inodeKey.Load(); key != nil && bytes.HasSuffix(request.Key, []byte(*key)) {
+				accessCount.Add(1)
+				accessTime.Store(time.Now().UnixNano())
+			} else if bytes.Contains(request.Key, []byte("absent")) {
+				lookupTime.Store(time.Now().UnixNano())
+			}
+			assert.False(t, accessCount.Load() > 0 && lookupTime.Load() == accessTime.Load(), "a lookup has shared the request")
+		}
+		writer := startNode(t, v, nil)
+		reader := startNode(t, v, func() memstore.Delivery { // Each request arrives at another time.
+			return memstore.Delivery{RequestDelay: 20*time.Millisecond + time.Duration(requestCount.Add(1))}
+		})
+		inode := publishSmallFile(t, writer, "accessed")
+		_, err := reader.GetAttributes(t.Context(), inode)
+		require.NoError(t, err)
+		reader.NoteRead(inode, atime.AllInodes)
+		time.Sleep(atime.StoreDelay - atime.FlushInterval)
+		inodeKey.Store(new(meta.ClassInode.Key(inode)))
+		var threads sync.WaitGroup
+		for thread := range 16 {
+			threads.Go(func() {
+				for index := range 50 {
+					_, err := reader.Lookup(t.Context(), meta.RootInode, fmt.Sprint("absent", thread, "-", index))
+					assert.ErrorIs(t, err, syscall.ENOENT)
+				}
+			})
+		}
+		threads.Wait()
+		require.Positive(t, accessCount.Load())
+		require.Greater(t, lookupTime.Load(), accessTime.Load())
 	})
 }

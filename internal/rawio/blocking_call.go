@@ -1,7 +1,9 @@
 package rawio
 
 import (
-	_ "unsafe" // For go:linkname.
+	"io"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +19,34 @@ func EnterBlockingCall()
 //
 //go:linkname ExitBlockingCall runtime.exitsyscall
 func ExitBlockingCall()
+
+// WriteAt repeats pwrite(2) until it has written buffer. It is for calls that block, and releases the processor at once,
+// so the runtime's monitor thread does not poll meanwhile. It returns a syscall.Errno or io.ErrShortWrite.
+func WriteAt(descriptor uintptr, buffer []byte, offset int64) error {
+	for len(buffer) > 0 {
+		switch length, errno := writeWithoutProcessor(descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset)); {
+		case errno == syscall.EINTR:
+		case errno != 0:
+			return errno
+		case length == 0:
+			return io.ErrShortWrite
+		default:
+			buffer, offset = buffer[length:], offset+int64(length)
+		}
+	}
+	return nil
+}
+
+//go:nosplit
+//go:norace
+//go:noinline
+//go:uintptrescapes
+func writeWithoutProcessor(descriptor, address, length, offset uintptr) (uintptr, syscall.Errno) {
+	EnterBlockingCall()
+	result, _, errno := syscall.RawSyscall6(syscall.SYS_PWRITE64, descriptor, address, length, offset, 0, 0)
+	ExitBlockingCall()
+	return result, errno
+}
 
 // BlockSignals keeps the kernel from choosing the calling thread, which must be locked, for a signal of the process.
 func BlockSignals() {

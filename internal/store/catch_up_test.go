@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +86,28 @@ func TestReplicaThatWasDownCatchesUpFromTheLogOnDisk(t *testing.T) {
 			cluster.waitUntilHealthy()
 			cluster.requireEqualStates()
 			require.Equal(t, test.needsSnapshot, strings.Contains(victim.process.ReadLog(), "snapshot installed"))
+		})
+	}
+}
+
+func TestLogIsReleasedWhileNoReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, replicaCount, "LEASEFS_CHECKPOINT_INTERVAL=100ms")
+			leader, _ := cluster.findRoles()
+			value, writtenBytes := strings.Repeat("x", 1<<20), 0
+			for _, replica := range cluster.replicas {
+				for ; ; writtenBytes += len(value) {
+					if _, err := os.Stat(filepath.Join(replica.directory, "log", "0000000000000001.log")); errors.Is(err, os.ErrNotExist) {
+						break
+					}
+					require.Less(t, writtenBytes, 400<<20, "%s keeps its first segment", replica.name)
+					leader.putKey(t, "key", value)
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
 		})
 	}
 }

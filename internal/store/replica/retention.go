@@ -30,8 +30,11 @@ type retentionState struct {
 	commonIndex uint64
 }
 
-// advanceCommonIndex returns commonIndex. The caller is the leader, and holds mutex.
+// advanceCommonIndex returns commonIndex, which only a leader advances. The caller holds mutex.
 func (replica *Replica) advanceCommonIndex() uint64 {
+	if !replica.isLeader() {
+		return replica.commonIndex
+	}
 	index := replica.hardState.Commit
 	replica.raw.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
 	replica.commonIndex = max(replica.commonIndex, index)
@@ -44,7 +47,7 @@ func (replica *Replica) trimLog(checkpointIndex uint64) error {
 	neededIndex, commonIndex := uint64(math.MaxUint64), uint64(math.MaxUint64)
 	replica.driveRaft(func() {
 		checkpointIndex = min(checkpointIndex, replica.raw.BasicStatus().Applied)
-		neededIndex, commonIndex = replica.findNeededIndex(), replica.commonIndex
+		neededIndex, commonIndex = replica.findNeededIndex(), replica.advanceCommonIndex()
 	})
 	diskIndex, memoryNeededIndex := checkpointIndex, uint64(math.MaxUint64)
 	if neededIndex+1 < replica.log.GetReleasedIndex() && neededIndex < checkpointIndex {

@@ -284,6 +284,18 @@ func (d *Directories) ListAncestors(id uint64) (ancestors []Ancestor) {
 	return ancestors
 }
 
+// IsDeeperThan reports whether the path of a node id has over depth components. It visits no more than that.
+func (d *Directories) IsDeeperThan(id uint64, depth int) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for range d.walkToRoot(id) {
+		if depth--; depth < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // TryAddLookup counts a reply that moves a node id to entry, unless another id of its directory is there.
 func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 	d.mutex.Lock()

@@ -49,6 +49,8 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 			n.Mutex.Unlock()
 		} else if v := s.metadata.GetRememberedView(ctx, &n.Inode); v != nil && key.IsNameOf(v.Record) {
 			return s.getViewAttributes(n, v), nil
+		} else if v := s.metadata.GetLeasedLinkView(&n.Inode, key); v != nil {
+			return s.getViewAttributes(n, v), nil
 		} else if n.appends.IsPreferred() {
 			// The entry lacks the size, but the inode's own record confirms the name.
 			if attributes, err := s.appender.GetAttributes(ctx, &n.appends); err == nil && key.IsNameOf(n.GetRecord()) {
@@ -78,7 +80,9 @@ func (s *session) lookupFresh(ctx context.Context, key metacache.NameKey, prefet
 	n := getInode(entry.Inode)
 	defer s.fs.table.release(n)
 	if !n.appends.IsPending() {
-		if record := s.metadata.CacheRecordCopy(&entry); record != nil {
+		if err := s.metadata.ReadMissingRecordCopy(ctx, &entry); err != nil {
+			return Attributes{}, err
+		} else if record := s.metadata.CacheRecordCopy(&entry); record != nil {
 			attributes := metacache.GetAttributesOf(record)
 			if record.IsDirectory() {
 				attributes.ApplyRememberedTime(&n.Inode)

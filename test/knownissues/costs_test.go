@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"regexp"
 	"runtime"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -39,14 +36,6 @@ func (c cluster) countReadCalls(action func()) int {
 	after, err := process.IO()
 	require.NoError(c.t, err)
 	return int(after.SyscR - before.SyscR)
-}
-
-func (c cluster) getCommitCount(nodeIndex int) int {
-	page, err := monitoring.Fetch(c.t.Context(), c.GetState().Nodes[nodeIndex].MetricsAddress, "/metrics")
-	require.NoError(c.t, err)
-	count, err := strconv.Atoi(regexp.MustCompile(`(?m)^leasefs_store_commit_duration_seconds_count (\d+)`).FindStringSubmatch(string(page))[1])
-	require.NoError(c.t, err)
-	return count
 }
 
 const outputCount = 200
@@ -109,20 +98,6 @@ func TestCloseCostsLittleBesideManyThreads(t *testing.T) {
 	testfs.WriteAt(t, output, 0, "content")
 	time.Sleep(time.Second)
 	require.NoError(t, checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2))
-}
-
-func TestReadOfAHardLinkedFileNeedsNoCommit(t *testing.T) {
-	t.Parallel()
-	const fileCount = 100
-	knownbug.ExpectViolationInAttempts(t, "E353", symptomCost, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 2)
-		testfs.RunScript(t, c.GetMount(0), `mkdir cache; for name in $(seq "$1"); do echo content > cache/$name; done; cp -al cache environment`, fmt.Sprint(fileCount))
-		readFiles := func() { testfs.RunScript(t, c.GetMount(1), `cat environment/* > /dev/null; sleep 8`) }
-		readFiles() // It updates the access times.
-		previousCount := c.getCommitCount(1)
-		readFiles()
-		return checkCost("commits", c.getCommitCount(1)-previousCount, fileCount*3/4)
-	})
 }
 
 // The test compares the node's processor times, which other processes affect little.

@@ -108,9 +108,16 @@ func (c *Cache) CommitSharedKey(record *meta.Inode, ticket *lock.Ticket) error {
 // CountViewUse is CountFreshRead for a stat that v answers. Only its own lock lets the kernel cache the name of a directory, so
 // that counts under a children lock too. One visit of a walk stays below the threshold, although a stat follows each of its lookups.
 func (c *Cache) CountViewUse(n *Inode, v *View) {
-	if !v.Lease.IsOffered() || (v.Record.IsDirectory() && n.freshReadCount.Add(1) >= 2*fileReadsBeforeLock) {
+	if !n.isRemembered(v) || (v.Record.IsDirectory() && n.freshReadCount.Add(1) >= 2*fileReadsBeforeLock) {
 		c.CountFreshRead(n, v.Record)
 	}
+}
+
+// isRemembered reports whether a children lock or a lease on the inode's key has supplied v. A lock of n would save no read then. One
+// open by Python makes over fileReadsBeforeLock requests.
+func (n *Inode) isRemembered(v *View) bool {
+	leased := n.leased.Load()
+	return v.Lease.IsOffered() || (leased != nil && leased.link != nil && v == &leased.View)
 }
 
 // ResetReuseCount discards the reads that CountFreshRead has counted.

@@ -37,6 +37,9 @@ type Entry struct {
 	read  entryRead
 	// recordCopy is nil if the entry has none.
 	recordCopy *meta.Inode
+	// recordRead is set if ReadMissingRecordCopy has read recordCopy from the inode's key.
+	recordRead  *entryRead
+	isDirectory bool
 }
 
 // AcquireEntry resolves key, or returns syscall.ENOENT. It reads the store unless prefetched has a lease.
@@ -58,7 +61,7 @@ func (c *Cache) AcquireEntry(ctx context.Context, key NameKey, prefetched Prefet
 	c.table.SetName(n, key)
 	c.lockAheadOfScan(key, &entry)
 	monotonic.RaiseTo(&n.linkedRevision, read.revision)
-	return Entry{Inode: n, read: read, recordCopy: entry.Inode}, nil
+	return Entry{Inode: n, read: read, recordCopy: entry.Inode, isDirectory: entry.Type == syscall.S_IFDIR}, nil
 }
 
 // CacheRecordCopy remembers the entry's copy of the record under its read lease, and returns the current record. It returns nil if
@@ -68,13 +71,17 @@ func (c *Cache) CacheRecordCopy(entry *Entry) *meta.Inode {
 	if entry.recordCopy == nil || n.GetMode() != Unlocked {
 		return nil
 	}
+	var link *entryLease
+	if entry.recordRead != nil {
+		link, read = new(read.entryLease), entry.recordRead
+	}
 	// A version that this node published during the read is newer than the entry's copy.
 	record := c.table.UpdateCachedRecord(n, entry.recordCopy, read.revision)
 	if record.SharedAppend {
 		return nil
 	}
 	if read.Duration > 0 && record.Revision == entry.recordCopy.Revision {
-		n.leased.Store(&LeasedEntry{View: View{Revision: read.revision, Record: record, IsFromEntry: true}, entryLease: read.entryLease})
+		n.leased.Store(&LeasedEntry{View: View{Revision: read.revision, Record: record, IsFromEntry: true}, entryLease: read.entryLease, link: link})
 	}
 	c.CountFreshRead(n, record)
 	return record

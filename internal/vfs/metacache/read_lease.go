@@ -16,7 +16,7 @@ const (
 	maxRenewalDelay = 500 * time.Millisecond
 )
 
-// entryLease is a read lease on the key of an entry. Its Duration is 0 if the store has granted none.
+// entryLease is a read lease on the key of an entry or an inode. Its Duration is 0 if the store has granted none.
 type entryLease struct {
 	kv.ReadLease
 	key       string
@@ -28,7 +28,7 @@ func (c *Cache) isLeaseValid(lease *entryLease) bool {
 	return lease.Duration > 0 && (c.incarnation.Now() < lease.expiresAt || hook.IsSet(hook.SkipReadLeaseExpiry)) && !c.incarnation.Client.HasWritten(lease.key, lease.ReadLease)
 }
 
-// entryRead is an entry, or its absence, at revision.
+// entryRead is an entry or an inode, or its absence, at revision.
 type entryRead struct {
 	entryLease
 	pair     kv.Pair
@@ -42,8 +42,12 @@ func newEntryRead(key string, snapshot *kv.Snapshot, index int, start time.Durat
 }
 
 func (c *Cache) readEntry(ctx context.Context, key string) (entryRead, error) {
+	query := kv.Query{Span: kv.Key(key), LeaseScope: kv.LeaseIfPresent}
+	if meta.Class(key[:1]) == meta.ClassInode { // Only the value of an entry begins with the inode number.
+		query = kv.Query{Span: kv.Key(key), LeaseSubject: meta.GetKeyNumber(key, 0)}
+	}
 	start := c.incarnation.Now()
-	snapshot, err := c.incarnation.Client.Read(ctx, kv.Query{Span: kv.Key(key), LeaseScope: kv.LeaseIfPresent})
+	snapshot, err := c.incarnation.Client.Read(ctx, query)
 	if err != nil {
 		return entryRead{}, err
 	}
@@ -52,13 +56,15 @@ func (c *Cache) readEntry(ctx context.Context, key string) (entryRead, error) {
 
 // LeasedEntry is an inode's record under a read lease on its entry. Every change of that record rewrites
 // or deletes the entry, so the lease is a shared lock on the file that the store ends by itself. It
-// serves the requests that follow a lookup or a close.
+// serves the requests that follow a lookup or a close. If the entry has no copy of the record, the lease is on the inode's key.
 type LeasedEntry struct {
 	View
 	entryLease
 	renewalCount int
 	// followsClose is set by AskForClosingLease.
 	followsClose bool
+	// link is the lease on the entry if entryLease is on the inode's key, and otherwise nil.
+	link *entryLease
 }
 
 // GetLeasedEntry returns the state of a file if a read lease makes it current at this instant, or nil.
@@ -86,7 +92,7 @@ func (c *Cache) RenewLease(ctx context.Context, n *Inode, leased *LeasedEntry) (
 	var current, granted *LeasedEntry
 	if read.pair.ModRevision == leased.Record.Revision {
 		c.table.UpdateCachedRecord(n, leased.Record, read.revision)
-		current = &LeasedEntry{View{Revision: read.revision, Record: leased.Record}, read.entryLease, leased.renewalCount + 1, false}
+		current = &LeasedEntry{View{Revision: read.revision, Record: leased.Record}, read.entryLease, leased.renewalCount + 1, false, leased.link}
 	}
 	if read.Duration > 0 {
 		granted = current
@@ -156,7 +162,7 @@ func (c *Cache) GetUnlockedRecord(ctx context.Context, n *Inode) (*meta.Inode, e
 	if err != nil {
 		return nil, err
 	}
-	if !v.Lease.IsOffered() {
+	if !n.isRemembered(v) {
 		c.CountFreshRead(n, v.Record)
 	}
 	return v.Record, nil

@@ -46,6 +46,13 @@ func (f *File) NoteWritingProcess(w *Writer, isLockHolder bool) {
 	})
 }
 
+// HasUnlockedWriter reports whether a process without an fcntl lock has written through w.
+func (f *File) HasUnlockedWriter(w *Writer) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return w.hasUnlockedWriter
+}
+
 // hasOnlyLockHolders reports whether a handle is unfinished, and a fence would kill each process that has written through one.
 func (f *File) hasOnlyLockHolders() (hasLockHolder bool) {
 	for _, w := range f.writers {

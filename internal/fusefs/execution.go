@@ -21,7 +21,10 @@ func (o *operations) openInode(ctx context.Context, inode uint64, options vfs.Op
 	}
 	handle, err := o.fs.Open(ctx, inode, options)
 	if err == nil && options.IsWritable && !options.Truncates { // An execve may have missed the handle.
-		if err = o.fs.CheckNotExecuting(ctx, inode); err != nil {
+		if err = o.fs.CheckNotExecuting(ctx, inode); err == nil {
+			err = o.server.checkLostUpdates(ctx, handle)
+		}
+		if err != nil {
 			handle.Close()
 			return nil, err
 		}

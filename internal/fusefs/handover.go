@@ -41,6 +41,8 @@ type State struct {
 	HasUnreportedLoss bool
 	// ReportedSizes is keyed by inode, and then by process.
 	ReportedSizes map[uint64]map[uint32]uint64
+	// LostUpdates is keyed by inode.
+	LostUpdates map[uint64][]LostUpdate
 }
 
 // FileState is an openFile.
@@ -134,6 +136,7 @@ func (s *Server) Export() *State {
 		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{}, HasUnreportedLoss: o.fs.HasUnreportedLoss(),
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
 		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
+		LostUpdates: s.lostUpdates.export(),
 	}
 	for index, file := range o.files.listByIndex() {
 		shared, _ := file.state.Read()
@@ -174,6 +177,11 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 	}
 	s.operations.retries.Import(state.Retries)
 	s.operations.reportedSizes.importSizes(state.ReportedSizes)
+	for inode, updates := range state.LostUpdates {
+		for _, update := range updates {
+			s.lostUpdates.add(inode, update)
+		}
+	}
 	if state.HasUnreportedLoss {
 		fs.ImportUnreportedLoss()
 	}

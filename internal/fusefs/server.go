@@ -64,6 +64,7 @@ type Server struct {
 	state          *mountstate.State
 	watchdog       *watchdog.Watchdog
 	lostLocks      lostLocks
+	lostUpdates    lostUpdates
 	sizeRaises     sizeRaises
 	callerMappings callerMappings
 	ringProbe      ringProbe

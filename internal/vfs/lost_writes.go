@@ -32,8 +32,31 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 	if pages := n.kernel.GetPages(); pages != nil {
 		pages.CancelRepair()
 	}
+	for _, h := range n.listHandles() {
+		h.reportLostUpdate()
+	}
 	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
+}
+
+// reportLostUpdate omits the holders of fcntl locks: a fence kills them, so their database recovers as after a crash.
+func (h *Handle) reportLostUpdate() {
+	if h.allowsWritableMapping() && h.HasChangedFile() && h.inode.completeness.HasUnlockedWriter(&h.writer) {
+		h.fs.config.Kernel.NoteLostUpdate(h.Identify())
+	}
+}
+
+// CheckNotMarked returns ErrIncompleteFile if the file is marked.
+func (h *Handle) CheckNotMarked(ctx context.Context) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	record, err := s.getRecordWithLostWrites(ctx, h.inode)
+	if err == nil && completeness.IsMarked(record) {
+		return newIncompleteFileError(record)
+	}
+	return err
 }
 
 func reportFailedPublication(n *inode, cause error) {

@@ -58,3 +58,6 @@ func (h *history) mayHaveAppendedPastSizeLimit(inode uint64) bool {
 	}
 	return appendedLength > 0 && maxEnd+appendedLength > meta.MaxFileSize
 }
+
+// NoteLostUpdate implements vfs.Kernel. No simulated client forks.
+func (*kernel) NoteLostUpdate(uint64, uint32) {}

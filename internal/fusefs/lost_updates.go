@@ -1,0 +1,107 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A loss fails every writable descriptor of its file. But the processes of a forking server, such as PostgreSQL, share their state in
+// memory and open files on their own. One that opened the file afterwards would build on the old content, without any error.
+
+// LostUpdate is a loss of writes through an O_RDWR descriptor.
+type LostUpdate struct {
+	Root procinfo.ForkRoot
+	// Process has opened that descriptor, which reports the loss to it.
+	Process uint32
+}
+
+type lostUpdates struct {
+	// mutex is a leaf.
+	mutex   sync.Mutex
+	byInode map[uint64][]LostUpdate
+	// roots has each Root in byInode.
+	roots map[procinfo.ForkRoot]bool
+}
+
+// add reports whether the root of update is new.
+func (l *lostUpdates) add(inode uint64, update LostUpdate) (isNewRoot bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.byInode == nil {
+		l.byInode, l.roots = map[uint64][]LostUpdate{}, map[procinfo.ForkRoot]bool{}
+	}
+	if !slices.Contains(l.byInode[inode], update) {
+		l.byInode[inode] = append(l.byInode[inode], update)
+	}
+	isNewRoot, l.roots[update.Root] = !l.roots[update.Root], true
+	return isNewRoot
+}
+
+func (l *lostUpdates) list(inode uint64) []LostUpdate {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.byInode[inode])
+}
+
+func (l *lostUpdates) export() map[uint64][]LostUpdate {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	exported := maps.Clone(l.byInode)
+	for inode, updates := range exported {
+		exported[inode] = slices.Clone(updates)
+	}
+	return exported
+}
+
+// removeExitedRoots bounds the table by the programs that still run.
+func (l *lostUpdates) removeExitedRoots(proc *procinfo.Reader) {
+	l.mutex.Lock()
+	exited := maps.Clone(l.roots)
+	l.mutex.Unlock()
+	if maps.DeleteFunc(exited, func(root procinfo.ForkRoot, _ bool) bool { return !proc.HasRootExited(root) }); len(exited) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.roots, func(root procinfo.ForkRoot, _ bool) bool { return exited[root] })
+	for inode, updates := range l.byInode {
+		if l.byInode[inode] = slices.DeleteFunc(updates, func(update LostUpdate) bool { return exited[update.Root] }); len(l.byInode[inode]) == 0 {
+			delete(l.byInode, inode)
+		}
+	}
+}
+
+// NoteLostUpdate implements vfs.Kernel.
+func (s *Server) NoteLostUpdate(inode uint64, opener uint32) {
+	process := s.proc.ReadProcessID(opener)
+	if root := s.proc.ReadForkRoot(process); root.Process != 0 && s.lostUpdates.add(inode, LostUpdate{root, process}) {
+		s.lostUpdates.removeExitedRoots(s.proc)
+	}
+}
+
+// checkLostUpdates follows the open of handle, which a later loss fails. It refuses O_RDWR on a marked file to the other processes of a
+// program that has lost writes to it.
+func (s *Server) checkLostUpdates(ctx context.Context, handle *vfs.Handle) error {
+	if !handle.IsMappableForWriting() {
+		return nil
+	}
+	inode, opener := handle.Identify()
+	updates := s.lostUpdates.list(inode)
+	if len(updates) == 0 {
+		return nil
+	}
+	process := s.proc.ReadProcessID(opener)
+	root := s.proc.ReadForkRoot(process)
+	if !slices.ContainsFunc(updates, func(update LostUpdate) bool { return update.Root == root && update.Process != process }) {
+		return nil
+	} else if err := handle.CheckNotMarked(ctx); err != nil {
+		return fmt.Errorf("the program of process %d has lost writes to this file, and must be restarted: %w", root.Process, err)
+	}
+	return nil
+}

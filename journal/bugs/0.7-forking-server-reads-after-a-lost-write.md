@@ -1,0 +1,18 @@
+# PostgreSQL survives a fence, and damages a table
+
+- **Found by:** a tester (a model) that ran databases across faults; L308.
+- **How it showed:** PostgreSQL 15 with `shared_buffers=1MB` and no background writer updated 40,000 rows and committed. Its node was then paused and fenced. The next connection counted 41,360 rows,
+  of which 7,912 were updated, and after a restart the table had 40,226. With the background writer, the server sometimes panics first, and recovers.
+- **Cause:** the fence discarded the table's unsynced pages, and failed its open descriptors. But a new backend opens the file again. It read the old pages beside newer ones in shared memory, and logged the mixture.
+- **Fix:** at a loss, the node records the *fork root* of each process that has changed the file through `O_RDWR`: its oldest ancestor without an `execve` in between. While the file is marked,
+  an `O_RDWR` open by another process of that root gives `EIO`. The same run then gave errors until a restart, and all 40,000 updated rows afterwards.
+- **Cost:** such a server needs a restart or an accept after a fence. A subshell cannot open with `<>` what another subshell of its script has lost. Nothing is read from `/proc` before a loss.
+- **Test:** `TestWorkerOfAForkingServerDoesNotReadWhatALostWriteHadReplaced`. Its exiting worker failed the first version: that FLUSH gets its error before the buffer is dropped, so the process was gone.
+
+| Option | Verdict, on paper |
+|---|---|
+| Kill the writer | It ends every program that updates in place, also those that handle `EIO` |
+| Fail all reads on that node until an `fsync` has reported the loss | A rerun of a script would need an accept, and backends read on between that `fsync` and their end |
+| Identify the program by its stack address alone | Without address randomization, a restarted server has the same |
+
+L308 stays open for read-only descriptors, and for separately started programs that share state without a lock.

@@ -1,0 +1,75 @@
+package promises
+
+import (
+	"bufio"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// forkingServer forks a worker for each line of its input. The worker opens the file, as a backend of PostgreSQL does.
+const forkingServer = `use Fcntl; $| = 1;
+while ($command = <STDIN>) {
+	next if fork;
+	open(F, "+<", $ARGV[0]) or print("$!\n") and exit;
+	if ($command eq "read\n") { sysread(F, $content, 3); print "$content\n"; exit }
+	fcntl(F, F_SETLK, $lock = pack("s s x4 q q x8", F_WRLCK, 0, 0, 1)) or die if $command eq "lock and write\n";
+	syswrite(F, "new"); print "$$\n"; sleep;
+}`
+
+// startForkingServer returns a function that sends a command, and returns the worker's reply.
+func startForkingServer(t *testing.T, path string) (request func(command string) string) {
+	server := exec.Command("perl", "-e", forkingServer, path)
+	server.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, err := server.StdinPipe()
+	require.NoError(t, err)
+	output, err := server.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _, _ = syscall.Kill(-server.Process.Pid, syscall.SIGKILL), server.Wait() })
+	replies := bufio.NewScanner(output)
+	return func(command string) string {
+		_, err := fmt.Fprintln(input, command)
+		require.NoError(t, err)
+		require.True(t, replies.Scan())
+		return replies.Text()
+	}
+}
+
+func TestWorkerOfAForkingServerDoesNotReadWhatALostWriteHadReplaced(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	const refusal = "Input/output error"
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	node, servers := cluster.GetNode(0), map[string]func(string) string{}
+	for _, name := range []string{"idle", "exiting", "locked"} {
+		testfs.WriteFile(t, cluster.GetMount(0, name), "old")
+		servers[name] = startForkingServer(t, cluster.GetMount(0, name))
+	}
+	servers["idle"]("write")
+	servers["locked"]("lock and write")
+	exitingWorker, err := strconv.Atoi(servers["exiting"]("write"))
+	require.NoError(t, err)
+	node.Pause()
+	require.NoError(t, syscall.Kill(exitingWorker, syscall.SIGKILL)) // Its close waits for the node.
+	cluster.Run("fence", node.Name).RequireSuccess(t)
+	node.Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+
+	// Periodic writeback can have saved a write before the pause.
+	require.Contains(t, []string{refusal, "new"}, servers["idle"]("read"))
+	require.Contains(t, []string{refusal, "new"}, servers["exiting"]("read"))
+	node.Reload(cluster.GetMount(0))
+	require.Contains(t, []string{refusal, "new"}, servers["idle"]("read"), "after a reload")
+	require.Contains(t, []string{"old", "new"}, servers["locked"]("read"), "a lock holder is killed, so its database recovers as after a crash")
+	require.Contains(t, []string{"old", "new"}, startForkingServer(t, cluster.GetMount(0, "idle"))("read"), "a restarted server")
+	harness.Run(t, "lost-writes", "accept", cluster.GetMount(1, "exiting")).RequireSuccess(t)
+	require.Contains(t, []string{"old", "new"}, servers["exiting"]("read"), "after an accept")
+}

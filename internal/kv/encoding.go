@@ -91,6 +91,9 @@ func (e *txnEncoder) appendQuery(branch byte, query Query) {
 		e.AppendInteger(rangeLimit, int64(query.Limit))
 		e.AppendInteger(rangeKeysOnly, int64(protowire.EncodeBool(query.KeysOnly)))
 		e.AppendInteger(rangeCountOnly, int64(protowire.EncodeBool(query.CountOnly)))
+		if query.IsUntracked {
+			e.Buffer = protowire.AppendVarint(protowire.AppendTag(e.Buffer, wire.FieldUntracked, protowire.VarintType), 1)
+		}
 		e.AppendInteger(wire.FieldReadLease, int64(query.LeaseScope))
 		e.AppendInteger(wire.FieldLeaseSubject, int64(query.LeaseSubject))
 	})
@@ -112,6 +115,7 @@ type txnResponse struct {
 	succeeded     bool
 	formerHolders readlease.Groups
 	formerMembers string
+	readers       string
 	leaseDuration time.Duration
 	leasedQueries string
 	// results has the result of each query, and failed the index of each nested transaction whose
@@ -174,6 +178,8 @@ func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnRes
 			response.formerHolders = readlease.Groups(field.Integer)
 		case wire.FieldFormerMembers:
 			response.formerMembers = field.Bytes
+		case wire.FieldReaders:
+			response.readers = field.Bytes
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

@@ -57,6 +57,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	holder.writes.Begin(&l.writtenKeys)
 	l.client.appendLeaseHolder(request)
 	b.appendHolderQueries(request, holder)
+	b.appendSubjects(request)
 	conflicts, err := l.resolveOutcome(ctx, request, sequenceValue)
 	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
@@ -154,6 +155,7 @@ func (l *lane) tryResolveOutcome(ctx context.Context, request *txnEncoder, seque
 	switch l.leaseDuration = 0; {
 	case err == nil && response.succeeded:
 		l.sequenceRevision, l.leaseDuration = response.revision, response.leaseDuration
+		l.batch.setReaders(response.readers)
 		return response.failed, nil
 	case err == nil:
 		err = ErrFenced // Unless an earlier attempt has committed, the alive key is gone.

@@ -81,6 +81,7 @@ type Operation struct {
 	isBackground  bool
 	holderQueries []byte
 	formerHolders *readlease.Holders
+	subjects      subjectRequest
 	// arena is the latest block of AllocateBuffer.
 	arena []byte
 }
@@ -181,7 +182,7 @@ func (o *Operation) Expedite() { o.isExpedited = true }
 
 // Clone returns a copy that can be extended without changing o. It is valid until the Reset of o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, o.isBackground, slices.Clone(o.holderQueries), nil, nil}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, o.isBackground, slices.Clone(o.holderQueries), nil, o.subjects, nil}
 }
 
 // Reset empties the operation, and keeps its memory for reuse.

@@ -24,11 +24,13 @@ const (
 
 // Query selects keys. A Limit of 0 means all of them.
 type Query struct {
-	Span       Span
-	Limit      int
-	KeysOnly   bool
-	CountOnly  bool
-	LeaseScope LeaseScope
+	Span      Span
+	Limit     int
+	KeysOnly  bool
+	CountOnly bool
+	// IsUntracked keeps the result out of Operation.GetReaders.
+	IsUntracked bool
+	LeaseScope  LeaseScope
 	// LeaseSubject, unless it is 0, replaces LeaseScope. It asks for a lease if the key exists, which AskForFormerHolders finds under this subject.
 	LeaseSubject uint64
 }
@@ -256,7 +258,6 @@ func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byt
 	}
 	start, mark := wait.GetMonotonicTime(), c.holder.writes.GetMark()
 	c.appendLeaseHolder(&request)
-	request.AppendInteger(wire.FieldHolderMember, int64(c.holder.member.Load()))
 	*buffer = request.Buffer
 	response, err := c.transact(ctx, &request, queries...)
 	latency := wait.GetMonotonicTime() - start

@@ -93,6 +93,7 @@ func (c *Client) GetTiming() Timing {
 
 func (c *Client) appendLeaseHolder(request *txnEncoder) {
 	request.AppendInteger(wire.FieldReadLease, int64(c.holder.id.Load()))
+	request.AppendInteger(wire.FieldHolderMember, int64(c.holder.member.Load()))
 	request.AppendInteger(wire.FieldLeaseDuration, int64(c.GetTiming().LeaseDuration))
 }
 

@@ -99,6 +99,11 @@
 // A transaction that writes can ask for the other clients that got a lease by a read, and have not released it.
 // journal/details/store-protocol.md has the fields and limits.
 //
+// # Readers
+//
+// The leader records which members read or write the entries of each new inode, in up to 64 MiB of memory, and tells a transaction that
+// asks. Package readers has the rules. It records nothing in a term until every other replica has connected with a version after 0.6.
+//
 // # Pacing
 //
 // Near its packet limit the leader's network queues, and a commit passes that queue twice. The leader measures it as the excess of its

@@ -75,7 +75,7 @@ func (request *inlineRequest) release() {
 // tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
 // or submits a write. It leaves all other cases, including errors, to serveKV.
 func (current *server) tryServeKV(call *frame.Call, command state.Command) bool {
-	mark := current.readLeases.GetMark()
+	mark, term := current.readLeases.GetMark(), current.replica.GetStatus().Term
 	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
 		return false
 	}
@@ -87,13 +87,13 @@ func (current *server) tryServeKV(call *frame.Call, command state.Command) bool 
 		return true
 	}
 	defer request.release()
-	return err == nil && !hasWrites && current.tryRead(request, operation, mark)
+	return err == nil && !hasWrites && current.tryRead(request, operation, mark, term)
 }
 
-func (current *server) tryRead(request *inlineRequest, operation *wire.Operation, mark readlease.Mark) bool {
+func (current *server) tryRead(request *inlineRequest, operation *wire.Operation, mark readlease.Mark, term uint64) bool {
 	current.readLeases.PrepareGrant(operation)
 	var err error
-	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil {
+	if request.response, err = current.readAndRecord(term, operation, request.response, current.replica.Engine.TryRead); err != nil {
 		return false
 	}
 	inlineReads.Inc()

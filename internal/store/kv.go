@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/leasefs/leasefs/internal/kvproto/readers"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/replica"
@@ -60,15 +61,17 @@ func appendIdentity(response []byte, replicaStatus *replica.Status) []byte {
 // leaseGuardedWrite is a proposal on whose keys no read lease is granted between beginWrite and Release.
 type leaseGuardedWrite struct {
 	replica.Proposal
-	keys   readlease.KeySet
-	grant  readlease.WriteGrant
-	report readlease.HolderReport
-	server *server
+	keys     readlease.KeySet
+	grant    readlease.WriteGrant
+	report   readlease.HolderReport
+	subjects readers.Write
+	server   *server
 }
 
 // buildResponse follows the apply, which has appended its response to the first 0 bytes of write.Response.
 func (write *leaseGuardedWrite) buildResponse() []byte {
-	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), 0, write.report)
+	response := write.server.readers.FinishWrite(&write.subjects, write.Response)
+	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(response), 0, write.report)
 }
 
 func newLeaseGuardedWrite() *leaseGuardedWrite {
@@ -91,6 +94,7 @@ func (current *server) beginWrite(write *leaseGuardedWrite, command state.Comman
 	write.grant = current.readLeases.GrantForWrite(operation)
 	delay = current.readLeases.BeginWrite(replicaStatus.InheritingTerm, operation.Holder, &write.keys)
 	write.report = current.readLeases.StartHolderReport(replicaStatus.Term, operation)
+	current.readers.BeginWrite(&write.subjects, current.getTrackingTerm(replicaStatus.Term), operation)
 	return delay, true
 }
 
@@ -105,22 +109,19 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 		return nil, err
 	}
 	response := &rawMessage{}
-	readLocally := func() (err error) {
+	if operation.Serializable && current.checkRecovered() == nil {
 		handlerReads.Inc()
 		response.data, err = current.replica.Engine.Read(operation, nil)
-		return err
-	}
-	if operation.Serializable && current.checkRecovered() == nil {
-		err = readLocally()
 	} else {
 		err = current.routeRequest(ctx, func() (err error) {
 			if parser.HasWrites {
 				response.data, err = current.proposeWrite(ctx, command, operation)
 				return err
 			}
-			mark := current.readLeases.GetMark()
+			mark, term := current.readLeases.GetMark(), current.replica.GetStatus().Term
 			if err = current.replica.ConfirmLeadership(ctx); err == nil {
-				err = readLocally()
+				handlerReads.Inc()
+				response.data, err = current.readAndRecord(term, operation, nil, current.replica.Engine.Read)
 			}
 			if err == nil {
 				response.data = current.readLeases.Grant(operation, mark, response.data, 0)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/leasefs/leasefs/internal/kvproto/readers"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/peeruser"
@@ -63,6 +65,9 @@ type server struct {
 	readLeases *readlease.Table
 	leader     leaderConnection
 	proposals  proposalQueue
+	readers    readers.Table
+	// trackingTerm is the last term that getTrackingTerm has returned.
+	trackingTerm atomic.Uint64
 }
 
 // Serve runs a replica until ctx ends or a fatal error occurs. When ctx ends, a leader first transfers its role.

@@ -29,15 +29,22 @@ func (f *subscriptionFixture) lookUpNewDirectory(lookupCount int, lookupInterval
 	f.inode = directory.Inode
 }
 
+// lookUpFileEarlier gives the reader's kernel the file, and lets the read lease of that lookup be released.
+func (f *subscriptionFixture) lookUpFileEarlier() {
+	f.lookUpFile()
+	time.Sleep(5 * time.Second)
+}
+
 func TestChownWaitsForTheKernelOfEachOpener(t *testing.T) {
 	t.Parallel()
 	for name, open := range map[string]func(f *subscriptionFixture){
 		"no open":    func(f *subscriptionFixture) { f.lookUpFile() },
-		"no lease":   func(f *subscriptionFixture) { f.openFile(f.reader, writeOnly) },
+		"no lease":   func(f *subscriptionFixture) { f.lookUpFileEarlier(); f.openFile(f.reader, writeOnly) },
 		"read lease": func(f *subscriptionFixture) { f.lookUpFile(); f.openFile(f.reader, writeOnly) },
 		"hard link": func(f *subscriptionFixture) {
 			_, err := f.writer.Link(f.t.Context(), f.inode, meta.RootInode, "link")
 			require.NoError(f.t, err)
+			f.lookUpFileEarlier()
 			f.openFile(f.reader, writeOnly)
 		},
 		"creator": func(f *subscriptionFixture) {
@@ -79,6 +86,7 @@ func TestChownWaitsForTheKernelOfEachOpener(t *testing.T) {
 func TestChownAfterSharedAppendsReachesAWriteOnlyOpener(t *testing.T) {
 	t.Parallel()
 	runWithSubscriptionFixture(t, "with a reader", func(f *subscriptionFixture) {
+		f.lookUpFileEarlier()
 		f.openFile(startNode(f.t, f.volume, nil), vfs.OpenOptions{})
 		handles := []*vfs.Handle{f.openFile(f.reader, writeOnly), f.openFile(f.writer, writeOnly)}
 		time.Sleep(5 * time.Second)

@@ -87,7 +87,12 @@ func TestSuccessorAnswersForItsPredecessorDuringTheRefresh(t *testing.T) {
 		}
 		var renames sync.WaitGroup
 		t.Cleanup(renames.Wait) // The first can last until the leave.
-		retired := retireNode(t, v, func(*vfs.FileSystem) {})
+		retired := retireNode(t, v, func(fs *vfs.FileSystem) {
+			for _, name := range []string{"first", "second"} {
+				_, err := fs.Lookup(ctx, meta.RootInode, name)
+				require.NoError(t, err)
+			}
+		})
 		rename := func(name string, directory uint64) chan struct{} {
 			done := make(chan struct{})
 			require.NoError(t, other.Rename(ctx, meta.RootInode, name, meta.RootInode, name+".new", vfs.RenameReplace))

@@ -151,6 +151,7 @@ func TestChangeWaitsForAnOpenerThatABrieflyFullStoreRefused(t *testing.T) {
 	runWithSubscriptionFixture(t, "owner of a write-only file", func(f *subscriptionFixture) {
 		_, err := f.writer.Link(f.t.Context(), f.inode, meta.RootInode, "link") // The opener then needs a pin.
 		require.NoError(f.t, err)
+		f.lookUpFile()
 		openAtFullStore(f, writeOnly)
 		_, err = f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{UID: new(uint32(7)), Mode: new(uint32(0o700))})
 		require.NoError(f.t, err)

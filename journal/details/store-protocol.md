@@ -36,3 +36,10 @@ of varints. The first has the revisions before which this client, and all that m
 the varint with which a leased value begins, and its lowest revision. In field 11 of the `TxnResponse`, bit 63 is set, and for each holder the bit of
 its id modulo 64. All bits are set if the leader may not know such a lease, as after an election. Field 10 of a read names the
 client's member. If at most 32 members hold the leases, and all are named, field 10 of the `TxnResponse` lists them as varints.
+
+## Readers
+
+Field 10 of every `TxnRequest` names the client's member. Field 9 of one that writes is a message: 1 is a key prefix, 2 has the varint subjects that the write introduces, and 3 those
+whose readers it asks for. A value under that prefix names the varint with which it begins. Field 9 of the `TxnResponse` has, for each query, the varint of each member that has read or written such a value, and then 0.
+An empty list, or no field, means that they are unknown. A `RangeRequest` with 1 in field 100 makes its client no reader. A read without a member makes the readers unknown.
+A replica sets `ChecksReadTerm` in its hello if it discards a read whose term has ended.

@@ -34,8 +34,19 @@ func TestRenameOfAnUnrelatedDirectoryFencesNoPausedNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	directory := testfs.MakeDirectory(t, c.GetMount(0, "running"))
-	knownbug.ExpectViolation(t, "L304", symptomEIO, c.checkOutputAfterPause(func() {
+	require.NoError(t, c.checkOutputAfterPause(func() {
 		require.NoError(t, os.Rename(testfs.MakeDirectory(t, directory+"/tmp"), directory+"/done"))
+	}))
+}
+
+func TestRenameOfADirectoryOfAnEarlierLeaderFencesNoPausedNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	source := testfs.MakeDirectory(t, c.GetMount(0, "running", "tmp"))
+	c.GetReplica(0).Terminate()
+	c.Up()
+	knownbug.ExpectViolation(t, "L400", symptomEIO, c.checkOutputAfterPause(func() {
+		require.NoError(t, os.Rename(source, source+".done"))
 	}))
 }
 

@@ -75,13 +75,15 @@ var commonProbes = []probe{
 	}},
 }
 
-// renameProbe makes a broadcast on every sixteenth node.
+// renameProbe makes a broadcast to all members on every sixteenth node. A read by a client that is no member makes the readers unknown.
 var renameProbe = probe{"directory rename", func(ctx context.Context, writer, _ *faultNode, sequence int) error {
 	if writer.index%16 != 1 {
 		return nil
 	}
 	name := fmt.Sprint("directory", sequence)
 	if _, err := writer.Make(ctx, vfs.NewInode{Parent: writer.directory, Name: name, Mode: syscall.S_IFDIR | 0o755}); err != nil {
+		return err
+	} else if _, err := writer.volume.Client.ReadKey(ctx, meta.EntryKey(writer.directory, name)); err != nil {
 		return err
 	}
 	return writer.Rename(ctx, writer.directory, name, writer.directory, name+".done", vfs.RenameReplace)
@@ -113,6 +115,7 @@ type faultNode struct {
 	connection *queuedConnection
 	index      int
 	directory  uint64
+	volume     *memvolume.Volume
 }
 
 func (n *faultNode) describeFile(name string) vfs.NewInode {
@@ -129,7 +132,7 @@ func startFaultNode(t *testing.T, volume *memvolume.Volume, queue *leaderQueue, 
 	require.NoError(t, err)
 	directory, err := node.Make(t.Context(), vfs.NewInode{Parent: meta.RootInode, Name: fmt.Sprint(index), Mode: syscall.S_IFDIR | 0o755})
 	require.NoError(t, err)
-	result := &faultNode{node, connection, index, directory.Inode}
+	result := &faultNode{node, connection, index, directory.Inode, volume}
 	for _, name := range []string{"private", "shared"} {
 		_, err := node.Make(t.Context(), result.describeFile(name))
 		require.NoError(t, err)

@@ -75,12 +75,16 @@ type Operation struct {
 	LeaseDuration        time.Duration
 	// HolderQueries is the transaction's FieldFormerHolders.
 	HolderQueries string
+	// Subjects is the transaction's FieldReaders.
+	Subjects string
 	// LeaseSubject is a range's FieldLeaseSubject, or 0.
 	LeaseSubject uint64
 	LeaseScope   LeaseScope
 
 	Kind                                      Kind
 	PrevKV, KeysOnly, CountOnly, Serializable bool
+	// IsUntracked is a range's FieldUntracked.
+	IsUntracked bool
 	// Succeeded is set by the executor when it evaluates Compares.
 	Succeeded bool
 }
@@ -203,6 +207,8 @@ func parseRange(operation *Operation, message string) error {
 			selection.MinCreate = field.Integer
 		case 13:
 			selection.MaxCreate = field.Integer
+		case FieldUntracked:
+			operation.IsUntracked = field.Integer != 0
 		case FieldReadLease:
 			operation.LeaseScope = LeaseScope(field.Integer)
 		case FieldLeaseSubject:
@@ -321,6 +327,8 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			txn.HolderMember = uint64(field.Integer)
 		case FieldFormerHolders:
 			txn.HolderQueries = field.Bytes
+		case FieldReaders:
+			txn.Subjects = field.Bytes
 		case FieldLeaseDuration:
 			txn.LeaseDuration = time.Duration(field.Integer)
 		}

@@ -58,6 +58,8 @@ type Hello struct {
 	Epoch uint64
 	// ReadsResponses allows NewResponseSender. A replica of 0.5 neither sets nor uses it.
 	ReadsResponses bool `json:",omitempty"`
+	// ChecksReadTerm means that the sender discards a read if its term has changed since it confirmed its leadership. A replica of 0.6 does not.
+	ChecksReadTerm bool `json:",omitempty"`
 }
 
 // Connection is a buffered connection between two replicas.

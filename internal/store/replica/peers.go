@@ -20,6 +20,7 @@ func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
 		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Epoch: replica.epoch, Name: replica.config.Name,
 		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress, ReadsResponses: purpose == peer.PurposeLog,
+		ChecksReadTerm: true,
 	}
 }
 

@@ -19,8 +19,13 @@ const (
 	scanLockBudget = 64
 )
 
+// HasChildrenLock reports whether NoteListing would remember the entries of a listing that starts now.
+func (c *Cache) HasChildrenLock(directory *Inode) bool {
+	return c.table.findHeldChildrenLock(directory.number) != nil
+}
+
 // NoteListing is called with the first page of a listing, which is the first batch if the directory
-// was locked ahead. revision is 0 if entries lack their records.
+// was locked ahead. revision is 0 if entries lack their records, or come from a kv.Query with IsUntracked.
 func (c *Cache) NoteListing(directory *Inode, entries []meta.Entry, revision int64) {
 	hasJustChanged := func(entry meta.Entry) bool { return entry.Inode != nil && !c.isOld(entry.Inode.ChangeTime) }
 	scan := &directoryScan{listedAt: max(c.incarnation.Now(), 1), wasQuiet: len(entries) > 0 && !slices.ContainsFunc(entries, hasJustChanged)}

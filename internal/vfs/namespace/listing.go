@@ -111,9 +111,12 @@ func (l *Listing) loadFirstPage(ctx context.Context, cache *metacache.Cache) err
 		cache.NoteListing(l.directory, entries, 0)
 		return nil
 	}
-	entries, revision, err := l.readPage(ctx)
-	if err == nil {
+	remembersEntries := cache.HasChildrenLock(l.directory)
+	entries, revision, err := l.readPage(ctx, remembersEntries)
+	if err == nil && remembersEntries {
 		cache.NoteListing(l.directory, entries, revision)
+	} else if err == nil {
+		cache.NoteListing(l.directory, entries, 0)
 	}
 	if err == nil && l.isLastPage {
 		cache.NoteCompleteListing(l.directory, entries, revision)
@@ -145,7 +148,7 @@ func (l *Listing) seek(ctx context.Context, offset uint64) (err error) {
 		if index := sort.Search(len(l.ranges), func(index int) bool { return l.ranges[index].EndOffset > offset }); index < len(l.ranges) {
 			err = l.rereadPage(ctx, index)
 		} else {
-			_, _, err = l.readPage(ctx)
+			_, _, err = l.readPage(ctx, false)
 		}
 	}
 	return err
@@ -166,7 +169,7 @@ func (l *Listing) rereadPage(ctx context.Context, index int) error {
 	offset, span := l.getRangeStart(index)
 	span.End = meta.EntryKey(l.directory.GetNumber(), listed.LastName) + "\x00"
 	for entries := make([]meta.Entry, listed.CountEntries()); ; {
-		snapshot, err := l.listings.Client.Read(ctx, kv.Query{Span: span, Limit: entriesPerRead})
+		snapshot, err := l.listings.Client.Read(ctx, kv.Query{Span: span, Limit: entriesPerRead, IsUntracked: true})
 		if err != nil {
 			return err
 		}
@@ -179,11 +182,12 @@ func (l *Listing) rereadPage(ctx context.Context, index int) error {
 	}
 }
 
-// readPage loads the page after the last range.
-func (l *Listing) readPage(ctx context.Context) (entries []meta.Entry, revision int64, err error) {
+// readPage loads the page after the last range. A listing gives the kernel no inode, so it makes this node a recipient of the broadcasts for
+// its entries only with remembersEntries, which lets them answer lookups.
+func (l *Listing) readPage(ctx context.Context, remembersEntries bool) (entries []meta.Entry, revision int64, err error) {
 	number := l.directory.GetNumber()
 	offset, remaining := l.getRangeStart(len(l.ranges))
-	snapshot, err := l.listings.Client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Query{Span: remaining, Limit: entriesPerRead})
+	snapshot, err := l.listings.Client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Query{Span: remaining, Limit: entriesPerRead, IsUntracked: !remembersEntries})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -4,20 +4,21 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
-	"github.com/leasefs/leasefs/internal/vfs/monotonic"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A kernel uses its own copy of an inode's owner and ACLs, and of a directory's path, without a request. Nor does it report which
 // inodes are in use: an O_PATH descriptor, a working directory, a watch and a mount need no OPEN. So each change of these is
-// broadcast, and its call returns once every member has updated its kernel or has lost its lease.
+// broadcast, and its call returns once every member that can have the inode has updated its kernel or has lost its lease.
+//
+// A kernel gets an inode only through its creation or a name, and a node learns what a name leads to only by reading or writing the entry.
+// The store's leader records who has, and reports them to the change's commit; see package readers. Without a report, all members count.
 //
 // The change's commit has a key that lasts until then, which the coordinator adopts if the sender fails. A node that has lost its
 // lease updates all inodes that may be in use when it has joined again.
@@ -35,45 +36,6 @@ type Kernel interface {
 	// are using. The latter resolves paths, so it must follow the FollowRename of all directories.
 	ListDirectories() []uint64
 	ListFiles(ctx context.Context) []uint64
-}
-
-// dueBroadcasts has this incarnation's broadcasts until their last acknowledgement. Its mutex is a leaf.
-type dueBroadcasts struct {
-	mutex  sync.Mutex
-	states map[meta.Broadcast]*broadcastState
-}
-
-type broadcastState struct {
-	// changedRevision is that of the last change. A round is due until rounds has reached it.
-	changedRevision atomic.Int64
-	rounds          wait.SharedTask
-}
-
-func (d *dueBroadcasts) add(broadcast meta.Broadcast, revision int64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.states == nil {
-		d.states = map[meta.Broadcast]*broadcastState{}
-	}
-	if d.states[broadcast] == nil {
-		d.states[broadcast] = new(broadcastState)
-	}
-	monotonic.RaiseTo(&d.states[broadcast].changedRevision, revision)
-}
-
-// get returns nil if no round is due.
-func (d *dueBroadcasts) get(broadcast meta.Broadcast) *broadcastState {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.states[broadcast]
-}
-
-func (d *dueBroadcasts) removeIfComplete(broadcast meta.Broadcast) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if state := d.states[broadcast]; state != nil && state.rounds.GetVersion() >= state.changedRevision.Load() {
-		delete(d.states, broadcast)
-	}
 }
 
 // selectBroadcast returns the kind that the change from current to next needs, or 0. current may be nil. No commit needs both kinds.
@@ -94,23 +56,24 @@ func (m *Manager) describeOwnBroadcast(inode uint64, kind meta.BroadcastKind) me
 
 // IsBroadcastDue reports whether WaitForBroadcast may have to wait.
 func (m *Manager) IsBroadcastDue(inode uint64, kind meta.BroadcastKind) bool {
-	return m.broadcasts.get(m.describeOwnBroadcast(inode, kind)) != nil
+	return m.broadcasts.findDue(m.describeOwnBroadcast(inode, kind)) != nil
 }
 
 // WaitForBroadcast returns once the kernels of all other members have this incarnation's changes of one kind to inode. Concurrent
 // callers share a round. After the end of ctx it returns ErrNotificationPending, and leaves the round to ServeBroadcast.
 func (m *Manager) WaitForBroadcast(ctx context.Context, inode uint64, kind meta.BroadcastKind) error {
-	broadcast := m.describeOwnBroadcast(inode, kind)
-	state := m.broadcasts.get(broadcast)
+	state := m.broadcasts.findDue(m.describeOwnBroadcast(inode, kind))
 	if state == nil {
 		return nil
 	}
-	defer m.broadcasts.removeIfComplete(broadcast)
-	err := state.rounds.RunUntil(ctx, state.changedRevision.Load(), func() (int64, error) {
+	err := state.rounds.RunUntil(ctx, m.broadcasts.getLastChange(state).revision, func() (int64, error) {
 		for {
-			startRevision := m.incarnation.Client.GetRevision()
-			if err := m.config.Locks.Broadcast(ctx, inode, kind); !errors.Is(err, kv.ErrStoreFull) {
-				return startRevision, err
+			change := m.broadcasts.getLastChange(state)
+			if len(change.readers) == 0 { // A round to all members also covers the changes whose commits have not returned yet.
+				change.revision = m.incarnation.Client.GetRevision()
+			}
+			if err := m.config.Locks.Broadcast(ctx, inode, kind, change.readers); !errors.Is(err, kv.ErrStoreFull) {
+				return change.revision, err
 			} else if err := wait.Sleep(ctx, kv.StoreFullRetryDelay); err != nil {
 				return 0, err
 			}
@@ -125,20 +88,55 @@ func (m *Manager) WaitForBroadcast(ctx context.Context, inode uint64, kind meta.
 // ServeBroadcast deletes a key once its work is done. After a failure the key is reported again.
 func (m *Manager) ServeBroadcast(pair kv.Pair) {
 	broadcast, _ := meta.ParseBroadcast(pair.Key)
-	var operation kv.Operation
-	if broadcast.Sender != m.incarnation.ID {
-		if m.updateKernelCopy(broadcast.Inode, broadcast.Kind) == nil {
-			lock.PlanAcknowledgement(&operation, pair)
-			_, _ = m.config.Transactions.Commit(&operation)
-		}
-		return
-	}
-	m.broadcasts.add(broadcast, pair.ModRevision)
-	if m.WaitForBroadcast(m.incarnation.Lifetime, broadcast.Inode, broadcast.Kind) == nil {
-		operation.RequireRevision(pair.Key, pair.ModRevision)
-		operation.Delete(pair.Key)
+	if broadcast.Sender == m.incarnation.ID {
+		m.serveOwnBroadcast(broadcast, pair)
+	} else if m.updateKernelCopy(broadcast.Inode, broadcast.Kind) == nil {
+		var operation kv.Operation
+		lock.PlanAcknowledgement(&operation, pair)
 		_, _ = m.config.Transactions.Commit(&operation)
 	}
+}
+
+func (m *Manager) serveOwnBroadcast(broadcast meta.Broadcast, pair kv.Pair) {
+	ctx, state := m.incarnation.Lifetime, m.broadcasts.acquire(broadcast)
+	release := func(_ int64, err error) {
+		if err != nil {
+			m.broadcasts.release(state, 0)
+		} else {
+			m.broadcasts.release(state, pair.ModRevision)
+		}
+	}
+	if err := m.noteOwnKey(ctx, state, pair); err != nil {
+		release(0, err)
+		return
+	} else if err := m.WaitForBroadcast(ctx, broadcast.Inode, broadcast.Kind); err != nil {
+		release(0, err)
+		return
+	}
+	var operation kv.Operation
+	operation.RequireRevision(pair.Key, pair.ModRevision)
+	if operation.Delete(pair.Key); broadcast.Kind == meta.RenameBroadcast { // The directory's next rename waits for this deletion.
+		release(m.incarnation.Committer.Commit(&operation))
+	} else {
+		m.incarnation.Committer.Defer(&operation, release)
+	}
+}
+
+// noteOwnKey makes a round to all members due if no change of this incarnation has written pair, as after an adoption. It returns
+// kv.ErrConflict if that version is already deleted or replaced.
+func (m *Manager) noteOwnKey(ctx context.Context, state *broadcastState, pair kv.Pair) error {
+	if err := state.commitMutex.Lock(ctx); err != nil {
+		return err
+	} else if state.commitMutex.Unlock(); m.broadcasts.getLastChange(state).revision >= pair.ModRevision {
+		return nil
+	}
+	if current, err := m.incarnation.Client.ReadKey(ctx, pair.Key); err != nil {
+		return err
+	} else if current.ModRevision != pair.ModRevision {
+		return kv.ErrConflict
+	}
+	m.broadcasts.noteChange(state, broadcastChange{revision: pair.ModRevision})
+	return nil
 }
 
 func (m *Manager) updateKernelCopy(inode uint64, kind meta.BroadcastKind) error {

@@ -14,7 +14,7 @@
 //
 // After an election the store reports all nodes. The writers of a large cluster then share one notification; see shared_round.go.
 //
-// A new owner or ACL, and a directory's new name, are broadcast to all members; see broadcast.go.
+// A new owner or ACL, and a directory's new name, are broadcast to the members that can have the inode; see broadcast.go.
 //
 // # Lock order
 //

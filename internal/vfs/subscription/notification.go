@@ -132,7 +132,13 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 			if change.IsBroadcastExclusive {
 				value = []byte(meta.ExclusiveBroadcast)
 			}
-			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), value)
+			broadcast := m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast)
+			operation.Put(broadcast.GetKey(), value)
+			operation.AskForReaders(meta.ClassEntry.Key(), broadcast.Inode)
+			state := m.broadcasts.startCommit(broadcast)
+			defer func() {
+				m.broadcasts.finishCommit(state, revision.GetStoreRevision(), operation.GetReaders(broadcast.Inode))
+			}()
 		}
 	}
 	if len(changes) == 1 && changes[0].AffectsKernels && m.files.GetSubscription(changes[0].Inode).notifier.expectsSubscribers() {
@@ -142,11 +148,6 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 	}
 	if err != nil {
 		return txn.Revision{}, err
-	}
-	for _, change := range changes {
-		if change.Broadcast != 0 {
-			m.broadcasts.add(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast), revision.GetStoreRevision())
-		}
 	}
 	for index, n := range subscribed {
 		m.noteSubscription(n, revision, areAppendOnly[index])
@@ -177,7 +178,9 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
 	if recipients := o.listInlineRecipients(); !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
-		if commit(operation.Clone(), recipients); !errors.Is(err, kv.ErrConflict) { // A recipient may have left.
+		extended := operation.Clone()
+		if commit(extended, recipients); !errors.Is(err, kv.ErrConflict) { // A recipient may have left.
+			operation.CopyReaders(extended)
 			return revision, err
 		}
 	}

@@ -26,6 +26,9 @@ func (t *Transaction) commit() error {
 			meta.PutInode(&t.Operation, edit.record)
 			m.config.Quotas.LogChange(&t.Operation, edit.previous, edit.record)
 		}
+		if edit.record.Revision == 0 {
+			t.TrackReaders(meta.ClassEntry.Key(), edit.record.Number)
+		}
 		changes[index].IsBroadcastExclusive = t.isBroadcastExclusive
 		if edit.mayTakeLease {
 			t.edits[index].leased = m.config.Cache.AskForClosingLease(&t.Operation, edit.inode, edit.record)

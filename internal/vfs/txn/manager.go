@@ -29,7 +29,7 @@ type Change struct {
 	IsSharedAppend bool
 	// EndsUnlocked means that this node holds no lock on the inode afterwards. It requires the inode's mutex.
 	EndsUnlocked bool
-	// Broadcast is 0 unless all members must pass the change to their kernels.
+	// Broadcast is 0 unless other members must pass the change to their kernels.
 	Broadcast meta.BroadcastKind
 	// IsBroadcastExclusive gives the key of Broadcast the value meta.ExclusiveBroadcast.
 	IsBroadcastExclusive bool

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/leasefs/leasefs/internal/kvproto/readers"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 )
 
@@ -36,6 +37,7 @@ type Store struct {
 	OnInvalidRequest func(error)
 
 	readLeases *readlease.Table
+	readers    readers.Table
 	// historyTerm counts the calls of ForgetReadLeases.
 	historyTerm atomic.Uint64
 

@@ -40,6 +40,7 @@ var actions = []action{
 	{3, (*client).renamePath},
 	{1, (*client).publishUnsavedFile},
 	{1, (*client).watchKernelSize},
+	{1, (*client).watchBroadcasts},
 	{1, (*client).changeMode},
 	{1, (*client).changeXattr},
 	{1, (*client).getXattr},

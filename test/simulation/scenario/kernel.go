@@ -38,6 +38,8 @@ type kernel struct {
 	dirtyPages map[pageKey]*dirtyPage
 	// sizes has the results of RefreshAttributes, by inode.
 	sizes map[uint64]uint64
+	// broadcastCounts is by inode.
+	broadcastCounts map[uint64]int
 	// changeCount counts the starts and ends of local changes.
 	changeCount, runningChangeCount int
 }
@@ -46,6 +48,7 @@ func newKernel(p *process) *kernel {
 	return &kernel{
 		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{}, directories: map[uint64]cachedName{},
 		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]*wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{}, sizes: map[uint64]uint64{},
+		broadcastCounts: map[uint64]int{},
 	}
 }
 

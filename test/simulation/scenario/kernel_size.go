@@ -57,11 +57,3 @@ func (c *client) watchKernelSize() {
 		}
 	}
 }
-
-// The simulated kernel has no copy of an owner, and no working directory.
-
-func (*kernel) MayHaveOldOwner(context.Context, uint64) (bool, error) { return false, nil }
-func (*kernel) FollowRename(context.Context, uint64) error            { return nil }
-func (*kernel) ListDirectories() []uint64                             { return nil }
-func (*kernel) ListFiles(context.Context) []uint64                    { return nil }
-func (*kernel) DropACLs()                                             {}

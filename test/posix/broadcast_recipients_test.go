@@ -1,0 +1,79 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/store"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// holdDirectory opens a directory with O_PATH. The result reads its path and group from the kernel, without a request.
+func holdDirectory(t *testing.T, path string) (readKernelCopy func() string) {
+	readPath, descriptor := openDentry(t, path), int(testfs.OpenFile(t, path, unix.O_PATH).Fd())
+	return func() string {
+		var stat unix.Statx_t
+		require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_GID, &stat))
+		return fmt.Sprint(readPath(), " ", stat.Gid)
+	}
+}
+
+func TestChangesOfNewInodesWaitOnlyForTheNodesThatHaveThem(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 3, Store: "builtin", Env: []string{"LEASEFS_FENCE_GRACE=2m"}})
+	writer, holder := cluster.GetMount(0, "job"), cluster.GetMount(1, "job")
+	job := testfs.OpenInProcess(t, testfs.MakeDirectory(t, cluster.GetMount(2, "paused"))+"/output", os.O_CREATE|os.O_WRONLY)
+	job.Require(testfs.Call{Operation: testfs.Write, Data: []byte("content")})
+	testfs.MakeDirectory(t, writer+"/held")
+	readKernelCopy := holdDirectory(t, holder+"/held")
+
+	cluster.GetNode(2).Pause()
+	testfs.RunScript(t, writer, "mkdir -p tmp/child && echo result > tmp/child/result && ln -s child tmp/link && chown -hR 1001:1001 tmp && mv tmp done")
+	testfs.RunScript(t, holder, "grep -q result done/link/result")
+	testfs.RunScript(t, writer, "tar -cf - done | tar -xf - --transform s/done/copy/ && chgrp -R 1002 done held && mv held done")
+	cluster.GetNode(2).Resume()
+
+	require.Equal(t, holder+"/done/held 1002", readKernelCopy())
+	job.Require(testfs.Call{Operation: testfs.Fsync}) // It fails after a fence.
+}
+
+func TestKernelFollowsADirectoryFromBeforeAChangeOfIncarnationOrLeader(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	for name, disrupt := range map[string]func(t *testing.T, cluster *harness.Cluster){
+		"reload": func(t *testing.T, cluster *harness.Cluster) { cluster.GetNode(1).Reload(cluster.GetMount(1)) },
+		"rejoin": func(t *testing.T, cluster *harness.Cluster) {
+			node := cluster.GetNode(1)
+			node.Pause()
+			cluster.Run("fence", node.Name).RequireSuccess(t)
+			node.Resume()
+			harness.WaitUntil(t, "the node has joined again", func() bool { return os.WriteFile(cluster.GetMount(1, "file"), nil, 0o644) == nil })
+		},
+		"leader": func(t *testing.T, cluster *harness.Cluster) {
+			var leaderAddress string
+			endpoints := cluster.GetState().Endpoints
+			harness.WaitUntil(t, "the store has a leader", func() bool {
+				leaderAddress, _ = store.FindLeader(t.Context(), endpoints, nil)
+				return leaderAddress != ""
+			})
+			cluster.GetReplica(slices.Index(endpoints, leaderAddress)).Terminate()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 3, Store: "builtin"})
+			testfs.MakeDirectory(t, cluster.GetMount(0, "tmp"))
+			readKernelCopy := holdDirectory(t, cluster.GetMount(1, "tmp"))
+			disrupt(t, cluster)
+			testfs.RunScript(t, cluster.GetMount(0), "mkdir sibling && chgrp 1001 tmp && mv tmp done")
+			require.Equal(t, cluster.GetMount(1, "done")+" 1001", readKernelCopy())
+		})
+	}
+}

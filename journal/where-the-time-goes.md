@@ -132,6 +132,38 @@ The others had finished, or waited for their peer. `close` is no longer the larg
 | The leader is killed during that | One second at two thirds of the rate; the median node's longest write took 0.64 s |
 | A node is killed during that | The rate did not change |
 
+## 7b06ac36, with four cores
+
+The nodes have four cores from here on. The volume was empty, each load ran once for 12 to 60 s, and no run had a wrong answer. The limit of a file's write is 13.6 ms: a store read, two commits and a disk write.
+
+| Load | Files/s | Writer p50; p99, ms | Commit; store read, ms, after about 3 in the node's queue | Nodes: leasefs; load; sending; steal; idle |
+|---|---|---|---|---|
+| 5,000 offered | 4,987 | 36; 358 | 7.3; 4.3 | 8; 7; 5; 21; 60% |
+| Saturated, 48 workers | 14,849 | 57; 266 | 12.9; 7.0 | 14; 10; 7; 20; 50% |
+| 15,000 offered beside 2,000 MB/s | 13,689, overloaded | 63; 15,139 | 9.5; 5.3 | 17; 10; 9; 20; 43% |
+| Task directories, 128 workers | 25,921 | 111; 348 | 26; 8.9 | 27; 14; 10; 18; 33% |
+
+At the peak, 31 of a node's 128 threads waited for a directory's lock, 35 for the node, and 57 for an arrival. **The last nodes are those whose host withholds their cores:**
+
+| At the peak | Steal | Files/s | Commit; store read, ms | Disk write; read, ms |
+|---|---|---|---|---|
+| The fastest node | 1% | 310 | 7.2; 2.6 | 8.7; 9.7 |
+| The four slowest | 58 to 61% | 71 to 133 | 17 to 25; 13 to 21 | 24 to 32; 24 to 40 |
+
+Their steal was 60% at 5,000 files/s too, with a fifth of their time idle, so it is probably a wait at each wake-up of a virtual CPU. With task directories the limit is the leader's execution, at 16.5 ms for a write.
+
+These variants were switched every 2 to 4 s on all nodes at once, in saturated runs. Creates and deletes oscillate by a third, so the latencies say more than the rates. None was kept.
+
+| Variant | An UNLINK without; with, ms | Verdict |
+|---|---|---|
+| No pacing, at 5,000 and at 8,000 offered | 10.4; 9.5 and 14.3; 18.4 | Pacing costs 1 ms where it is needless, and saves 4 soon after |
+| An interval of 3 ms | 13.2; 15.3 | Worse |
+| An interval of 12 ms, from which each commit in a busy directory is exempt | 13.2; 12.1 | Within the noise |
+| That exemption alone | 13.2; 13.4 | No gain |
+| The node always has four processors | 15.2; 13.8, across a change of the leader | 2.9 ms of CPU time for each file, against 2.0 |
+| On the six slowest nodes: an idle-priority loop on each core | 17.5; 19.2 | Steal falls from 44 to 17%, and nothing is faster |
+| There: the node and the load share two cores; one core | 17.5; 17.0; 16.7 | No gain |
+
 ## What stands in the way
 
 The job takes nine times its limit until 90%, and sixteen times until the end. [Alternating runs](measurements-0.6.md#the-last-comparisons) show no gain over 0.5.0.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	tableIdleTimeout   = 2 * time.Second
 	listingBytes       = 16 << 10
 	infoBytes          = 128
+	// longInfoBytes is the length from which an fdinfo file costs more than the link in fd/. That of epoll has a line for each watched file.
+	longInfoBytes = 2048
 	// minLargeTableLength is the number of descriptors from which a scan costs more than the attempts to avoid it.
 	minLargeTableLength = 24
 )
@@ -35,8 +38,10 @@ type descriptorTable struct {
 	infoFiles map[int]int
 	scanCount int
 	// entries has the descriptors that were seen last, in ascending order. It only selects what is read.
-	entries   []descriptorEntry
-	idleTimer *time.Timer
+	entries []descriptorEntry
+	// longNumbers has the descriptors whose fdinfo had longInfoBytes.
+	longNumbers []int
+	idleTimer   *time.Timer
 }
 
 type descriptorEntry struct {
@@ -55,20 +60,29 @@ type descriptorTables struct {
 var listingBuffers = sync.Pool{New: func() any { return new([listingBytes]byte) }}
 
 // scanDescriptors calls visit with the start of the fdinfo of each descriptor of thread. That has the lines pos, flags, mnt_id and ino.
-func (r *Reader) scanDescriptors(thread uint32, visit func(entry descriptorEntry, info []byte)) error {
+// mayReadLinks lets it omit those of anonymous inodes. It requires that the process cannot get the lock of execve, which the links take.
+func (r *Reader) scanDescriptors(thread uint32, mayReadLinks bool, visit func(entry descriptorEntry, info []byte)) error {
 	table, numbers, err := r.listTable(thread)
 	if err != nil {
 		return ignoreExit(err)
 	}
 	table.entries = table.entries[:0]
-	var buffer [infoBytes]byte
+	var buffer [longInfoBytes]byte
+	var longNumbers []int
 	fileLimit := sync.OnceValue(getInfoFileLimit)
 	if table.scanCount++; table.scanCount == uncachedScanCount+1 && r.HasThread(uint32(os.Getpid()), thread) {
 		table.scanCount-- // Each cached file would lengthen the next scan of this very process.
 	}
 	for _, number := range numbers {
+		if mayReadLinks && slices.Contains(table.longNumbers, number) && r.isAnonymous(thread, number) {
+			table.entries, longNumbers = append(table.entries, descriptorEntry{number: number}), append(longNumbers, number)
+			continue
+		}
 		length, err := r.tables.readInfo(table, number, buffer[:], fileLimit)
 		if err == nil {
+			if length == longInfoBytes {
+				longNumbers = append(longNumbers, number)
+			}
 			entry := descriptorEntry{number, parseInode(buffer[:length])}
 			table.entries = append(table.entries, entry)
 			visit(entry, buffer[:length])
@@ -77,8 +91,17 @@ func (r *Reader) scanDescriptors(thread uint32, visit func(entry descriptorEntry
 			return err
 		}
 	}
+	table.longNumbers = longNumbers
 	r.tables.putTable(thread, table)
 	return nil
+}
+
+// isAnonymous reports whether the descriptor number of thread is known to have no path, like that of epoll or inotify.
+func (r *Reader) isAnonymous(thread uint32, number int) bool {
+	const prefix = "anon_inode:"
+	var link [len(prefix)]byte
+	_, err := unix.Readlink(r.getThreadPath(thread, "fd/"+strconv.Itoa(number)), link[:])
+	return err == nil && string(link[:]) == prefix
 }
 
 // parseInode returns 0 if info has no inode number.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,4 +142,24 @@ func TestLikelyDescriptorsAreCurrent(t *testing.T) {
 		}
 		require.Equal(t, step.expectedNumbers, numbers, "after %s", step.line)
 	}
+}
+
+func TestScanOmitsALongFileOnlyWhileItIsAnonymous(t *testing.T) {
+	const otherInfo, outputInfo = "pos:\t0\nflags:\t02\nmnt_id:\t1\nino:\t9\n", "pos:\t0\nflags:\t01\nmnt_id:\t1\nino:\t2\n"
+	reader := createFake(t, map[string]string{"7/fdinfo/3": otherInfo + strings.Repeat("tfd: 4\n", longInfoBytes), "7/fd/0": ""})
+	defer reader.tables.closeIdleTables()
+	linkPath := reader.root + "/7/fd/3"
+	require.NoError(t, os.Symlink("anon_inode:[eventpoll]", linkPath))
+	listInodes := func(mayReadLinks bool) (inodes []uint64) {
+		require.NoError(t, reader.scanDescriptors(7, mayReadLinks, func(entry descriptorEntry, _ []byte) { inodes = append(inodes, entry.inode) }))
+		return inodes
+	}
+	require.Equal(t, []uint64{9}, listInodes(true))
+	require.Empty(t, listInodes(true))
+	require.Equal(t, []uint64{9}, listInodes(false))
+	require.Empty(t, listInodes(true))
+	require.NoError(t, os.Remove(linkPath))
+	require.NoError(t, os.Symlink("/anon_inode:", linkPath))
+	require.NoError(t, os.WriteFile(reader.root+"/7/fdinfo/3", []byte(outputInfo), 0o600))
+	require.Equal(t, []uint64{2}, listInodes(true))
 }

@@ -58,7 +58,8 @@ func (r *Reader) FindCallersWritableDescriptors(process, thread uint32, inode ui
 		}
 		r.scans.beginScan(process, scan)
 		var descriptorCount int
-		descriptorCount, scan.err = r.addWritableDescriptors(process, scan.found)
+		// An execve waits for the exit of each thread but the main one, and for its tracer.
+		descriptorCount, scan.err = r.addWritableDescriptors(process, thread != process, scan.found)
 		scan.delayEndsAt = time.Now().Add(min(time.Duration(descriptorCount)*delayPerDescriptor, maxScanDelay))
 		close(scan.done)
 	}

@@ -15,15 +15,15 @@ type WritableDescriptor struct {
 // It may run for the FLUSH of an execve(2): unlike the links in fd/, fdinfo/ does not take the lock that the caller then holds.
 func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
 	found := descriptorsByInode{inode: nil}
-	_, err := r.addWritableDescriptors(thread, found)
+	_, err := r.addWritableDescriptors(thread, false, found)
 	return found[inode], err
 }
 
 type descriptorsByInode map[uint64][]WritableDescriptor
 
 // addWritableDescriptors adds those of the inodes that are keys of found. descriptorCount includes all others.
-func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) (descriptorCount int, err error) {
-	err = r.scanDescriptors(thread, func(entry descriptorEntry, info []byte) {
+func (r *Reader) addWritableDescriptors(thread uint32, mayReadLinks bool, found descriptorsByInode) (descriptorCount int, err error) {
+	err = r.scanDescriptors(thread, mayReadLinks, func(entry descriptorEntry, info []byte) {
 		descriptorCount++
 		if descriptors, isRequested := found[entry.inode]; isRequested {
 			found[entry.inode] = appendIfWritable(descriptors, entry.number, info)

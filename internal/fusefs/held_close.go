@@ -3,11 +3,13 @@ package fusefs
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -59,7 +61,7 @@ func (f *openFile) hasReleaseRequest() bool {
 func (o *operations) tryHoldClose(cancel <-chan struct{}, claim *transport.ReplyClaim, in *fuse.FlushIn, handle *openFile) bool {
 	s := o.server
 	defer s.closes.heldCount.Add(-1)
-	if s.closes.heldCount.Add(1) > maxHeldCloses || claim.IsAbandoned() {
+	if s.closes.heldCount.Add(1) > maxHeldCloses || claim.IsAbandoned() || dcache.IsOwnThread(in.Pid) {
 		return false
 	}
 	call, isClose := s.proc.ReadUntracedClose(interruption(cancel), in.Pid)
@@ -80,17 +82,17 @@ func (o *operations) tryHoldClose(cancel <-chan struct{}, claim *transport.Reply
 	handle.updateHeldCloses(1, false)
 	s.device.WriteReply(transport.EncodeStatus(in.Unique, fuse.EIO))
 	in.Unique = answeredEarly
-	hook.Pause(hook.DuringHeldClose)
 
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	thread := in.Pid
 	go func() {
-		if s.waitForBlockedKill(ctx, thread) {
+		if s.waitForOverdueKill(ctx, thread) {
 			held.Release(unix.EIO)
 			stop()
 		}
 	}()
+	hook.Pause(hook.DuringHeldClose)
 	err = o.completeHeldClose(ctx, held, in, handle)
 	handle.updateHeldCloses(-1, false)
 	if ctx.Err() == nil {
@@ -119,10 +121,12 @@ func (o *operations) completeHeldClose(ctx context.Context, held calltrace.HeldC
 	return o.flushHandle(ctx, in, handle, isLast)
 }
 
-// waitForBlockedKill reports whether a signal ends the held thread while the node is blocked, as abandonIfKilled does. It is false once ctx ends.
-func (s *Server) waitForBlockedKill(ctx context.Context, thread uint32) bool {
-	for wait.Sleep(ctx, killPollInterval) == nil {
-		if s.isBlocked() && (s.mayAbandon(thread, transport.OpFlush) || (s.proc.IsStoppedByTracer(thread) && s.proc.StoppedThreadHasFatalSignal(thread))) {
+// waitForOverdueKill reports whether a signal has ended the held thread for minCloseTimeout, or while the node is blocked. It is false once ctx ends.
+func (s *Server) waitForOverdueKill(ctx context.Context, thread uint32) bool {
+	for killedTime := time.Duration(0); wait.Sleep(ctx, killPollInterval) == nil; {
+		if !s.mayAbandon(thread, transport.OpFlush) && (!s.proc.IsStoppedByTracer(thread) || !s.proc.StoppedThreadHasFatalSignal(thread)) {
+			killedTime = 0
+		} else if killedTime += killPollInterval; killedTime >= minCloseTimeout || s.isBlocked() {
 			return true
 		}
 	}

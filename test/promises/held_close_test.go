@@ -217,6 +217,17 @@ func TestKilledHeldCloseLeavesTheOutputOfItsChildUnfinished(t *testing.T) {
 	require.ErrorIs(t, err, unix.EIO)
 }
 
+// The node stays healthy, as it does at a full store.
+func TestKilledCallerOfAStalledHeldCloseExits(t *testing.T) {
+	t.Parallel()
+	_, job, resume := startHeldClose(t, `os.close(output); report()`)
+	resumption := time.AfterFunc(90*time.Second, resume)
+	require.NoError(t, job.Process.Signal(syscall.SIGTERM))
+	require.ErrorContains(t, job.Wait(), "terminated")
+	require.True(t, resumption.Stop(), "the closer exited only after the stall")
+	resume()
+}
+
 func TestHeldCloseWithoutAQuorumEndsOnlyWithASignal(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, 0} {

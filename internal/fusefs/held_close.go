@@ -64,23 +64,26 @@ func (o *operations) tryHoldClose(cancel <-chan struct{}, claim *transport.Reply
 	if s.closes.heldCount.Add(1) > maxHeldCloses || claim.IsAbandoned() || dcache.IsOwnThread(in.Pid) {
 		return false
 	}
+	handle.StartDiskWrite()
 	call, isClose := s.proc.ReadUntracedClose(interruption(cancel), in.Pid)
 	if !isClose || handle.PublishBeforeFlush(interruption(cancel)) != nil {
 		return false
 	}
-	held, err := calltrace.Hold(calltrace.Call{
-		Thread: in.Pid, Is32Bit: call.Is32Bit, IsWaiting: func() bool { return !claim.IsAbandoned() && !s.device.HasEnded() },
+	isWaiting := func() bool { return !claim.IsAbandoned() && !s.device.HasEnded() }
+	held, err := calltrace.Hold(calltrace.Call{Thread: in.Pid, Is32Bit: call.Is32Bit, IsWaiting: isWaiting}, func() {
+		if claim.TryAcquire() {
+			handle.heldCloses.running.Add(1)
+			handle.updateHeldCloses(1, false)
+			s.device.WriteReply(transport.EncodeStatus(in.Unique, fuse.EIO))
+		}
 	})
 	if err != nil {
 		return false
-	} else if !claim.TryAcquire() { // The killed thread has got EIO.
+	} else if claim.IsAbandoned() { // The killed thread has got EIO.
 		held.Release(unix.EIO)
 		return false
 	}
-	handle.heldCloses.running.Add(1)
 	defer handle.heldCloses.running.Done()
-	handle.updateHeldCloses(1, false)
-	s.device.WriteReply(transport.EncodeStatus(in.Unique, fuse.EIO))
 	in.Unique = answeredEarly
 
 	ctx, stop := context.WithCancel(context.Background())

@@ -14,11 +14,18 @@ type HeldCall struct {
 	results chan<- unix.Errno
 }
 
-// Hold is Stop for a call that the caller then answers with EIO. Release must follow. This process is the tracer.
-func Hold(call Call) (HeldCall, error) {
-	attached, stopped, results := make(chan error), make(chan struct{}), make(chan unix.Errno, 1)
+// Hold is Stop for a call that reply answers with EIO. Unless it fails, reply has run and Release must follow. This process is the tracer.
+// reply runs on the tracing thread, whose wait for the stop would keep the processor from the caller for up to 10 ms.
+func Hold(call Call, reply func()) (HeldCall, error) {
+	attached, stopped, results := make(chan error, 1), make(chan struct{}), make(chan unix.Errno, 1)
 	call.SurvivesTracer = true
-	go attachAndRun(call, func(err error) { attached <- err }, func() error {
+	noteAttach := func(err error) {
+		if err == nil {
+			reply()
+		}
+		attached <- err
+	}
+	go attachAndRun(call, noteAttach, func() error {
 		waitWithoutReaping(int(call.Thread))
 		close(stopped)
 		return replaceResult(int(call.Thread), <-results)

@@ -13,7 +13,7 @@ import (
 
 func TestHeldCallKeepsAResultOtherThanEIO(t *testing.T) {
 	c := startCaller(t)
-	held, err := calltrace.Hold(c.call)
+	held, err := calltrace.Hold(c.call, func() {})
 	require.NoError(t, err)
 	<-held.Stopped
 	time.Sleep(100 * time.Millisecond)

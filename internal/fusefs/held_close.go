@@ -66,7 +66,7 @@ func (o *operations) tryHoldClose(cancel <-chan struct{}, claim *transport.Reply
 	}
 	handle.StartDiskWrite()
 	call, isClose := s.proc.ReadUntracedClose(interruption(cancel), in.Pid)
-	if !isClose {
+	if !isClose || handle.PublishBeforeFlush(interruption(cancel)) != nil {
 		return false
 	}
 	isWaiting := func() bool { return !claim.IsAbandoned() && !s.device.HasEnded() }

@@ -14,7 +14,7 @@ const (
 	descendantCost = 3*threadCost + 4*descriptorCost
 	// maxCheapCost is about the duration of a commit. See journal/decisions/cost-of-the-last-close.md.
 	maxCheapCost        = 8192
-	maxCheapTableLength = 48
+	maxCheapTableLength = maxCheapCost / descriptorCost
 	unlimitedCost       = math.MaxInt
 )
 
@@ -31,7 +31,7 @@ func (r *Reader) CountClose(thread uint32) (end func()) {
 // HasCostlyTable is an estimate of whether a scan of the descriptors of process costs more than a commit for each of its running closes,
 // which would share the scan. It takes no lock of execve.
 func (r *Reader) HasCostlyTable(process uint32) bool {
-	minLength := maxCheapTableLength
+	minLength := maxCheapTableLength * max(int(r.closeCounts[process%processGuessCount].Load()), 1)
 	if length, isKnown := r.tables.getLength(process); isKnown && length < minLength {
 		return false
 	}

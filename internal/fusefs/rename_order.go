@@ -50,9 +50,11 @@ func (r *orderedRename) checkExclusion(ctx context.Context) bool {
 }
 
 // checkMoves is vfs.RemovalOptions.CheckMoves.
-func (r *orderedRename) checkMoves(ctx context.Context, directories []uint64) error {
+func (r *orderedRename) checkMoves(ctx context.Context, directories, unmovedDirectories []uint64) error {
 	// The kernel moves its own dentries, also if another node has renamed their directories since its lookups.
-	if r.directories = append(r.listDirectoriesAt(r.dentries...), directories...); len(r.directories) == 0 {
+	r.directories = append(r.listDirectoriesAt(r.dentries...), directories...)
+	mayHaveMoved := slices.ContainsFunc(r.directories, func(directory uint64) bool { return !slices.Contains(unmovedDirectories, directory) })
+	if len(r.directories) == 0 || (!mayHaveMoved && !r.isExclusive) {
 		return nil
 	}
 	isPending, err := r.fs.HasPendingRenameBroadcast(ctx, r.directories, r.isExclusive)

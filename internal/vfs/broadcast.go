@@ -29,7 +29,7 @@ func (fs *FileSystem) HasPendingRenameBroadcast(ctx context.Context, directories
 		if err != nil {
 			return false, err
 		} else if broadcast, isBroadcast := meta.ParseBroadcast(pair.Key); isBroadcast && broadcast.Kind == meta.RenameBroadcast &&
-			broadcast.Recipient == broadcast.Sender &&
+			broadcast.Recipient == broadcast.Sender && !s.subscriptions.IsCompleteOwnBroadcast(broadcast, pair.ModRevision) &&
 			(slices.Contains(directories, broadcast.Inode) || (includesExclusive && string(pair.Value) == meta.ExclusiveBroadcast)) {
 			_, err := s.CheckBlockers(ctx, broadcast.Sender) // The key of a silent sender is adopted only after its fence.
 			return err == nil, err

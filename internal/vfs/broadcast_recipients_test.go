@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/kvproto/readers"
@@ -228,4 +229,55 @@ func TestBroadcastReachesTheLaterIncarnationOfAReader(t *testing.T) {
 			require.NoError(f.t, <-left)
 		})
 	}
+}
+
+func TestOwnKeyOfACompleteRenameDelaysNoCall(t *testing.T) {
+	t.Parallel()
+	isPending := func(f *recipientFixture, fs *vfs.FileSystem) bool {
+		isPending, err := fs.HasPendingRenameBroadcast(f.t.Context(), []uint64{f.inode}, false)
+		require.NoError(f.t, err)
+		return isPending
+	}
+	runWithRecipientFixture(t, "no other reader", func(f *recipientFixture) {
+		f.renameDirectory()
+		time.Sleep(5 * time.Millisecond)
+		require.True(f.t, isPending(f, f.holder), "the deletion of the key has not waited for the next commit")
+		require.False(f.t, isPending(f, f.sender))
+	})
+	runWithRecipientFixture(t, "another reader", func(f *recipientFixture) {
+		f.lookUpDirectory(f.holder)
+		require.NoError(f.t, f.sender.Rename(f.t.Context(), meta.RootInode, f.name, meta.RootInode, "renamed", vfs.RenameReplace))
+		require.True(f.t, isPending(f, f.sender))
+		require.NoError(f.t, f.sender.WaitForRenameBroadcast(f.inode))
+		time.Sleep(5 * time.Millisecond)
+		require.False(f.t, isPending(f, f.holder))
+	})
+}
+
+func TestAcknowledgementsOfManyBroadcastsShareTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount, latency = 512, 10 * time.Millisecond
+		v := memvolume.Format(t, 4)
+		sender := startNode(t, v, nil)
+		startNode(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: latency} })
+		var inodes []uint64
+		for index := range fileCount {
+			file, err := sender.Make(t.Context(), describeFile(fmt.Sprint(index)))
+			require.NoError(t, err)
+			inodes = append(inodes, file.Inode)
+		}
+		time.Sleep(5 * time.Second)
+		_, err := v.Client.Read(t.Context(), kv.List(meta.ClassEntry.Key())) // The readers become unknown.
+		require.NoError(t, err)
+		start := time.Now()
+		var changes errgroup.Group
+		for _, inode := range inodes {
+			changes.Go(func() error {
+				_, err := sender.SetAttributes(t.Context(), inode, vfs.AttributeChange{GID: new(uint32(1))})
+				return err
+			})
+		}
+		require.NoError(t, changes.Wait())
+		require.Less(t, time.Since(start), 12*latency)
+	})
 }

@@ -72,3 +72,54 @@ func TestOppositeDirectoryMovesFormNoCycle(t *testing.T) {
 		require.ElementsMatch(t, []error{nil, syscall.EINVAL}, outcomes[:])
 	})
 }
+
+func TestDirectoryMoveReadsNoRememberedAncestor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := startNode(t, memvolume.Format(t, 4), planMillisecondDelay)
+		destination := makeNestedDirectories(t, fs, "deep", 20)
+		makeNestedDirectories(t, fs, "moved", 1)
+		start := time.Now()
+		require.NoError(t, fs.Rename(t.Context(), meta.RootInode, "moved", destination, "moved", vfs.RenameReplace))
+		require.Less(t, time.Since(start), 5*time.Millisecond)
+	})
+}
+
+func TestDirectoryMoveWithAnOutdatedAncestorFormsNoCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		mover, other := startNode(t, v, planMillisecondDelay), startNode(t, v, planMillisecondDelay)
+		destination, moved := makeNestedDirectories(t, mover, "ancestor", 3), makeNestedDirectories(t, mover, "moved", 1)
+		require.NoError(t, other.Rename(t.Context(), meta.RootInode, "ancestor", moved, "ancestor", vfs.RenameReplace))
+		require.ErrorIs(t, mover.Rename(t.Context(), meta.RootInode, "moved", destination, "moved", vfs.RenameReplace), syscall.EINVAL)
+	})
+}
+
+func TestOnlyTheFirstRenameOfADirectoryCountsAsUnmoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		creator, other := startNode(t, v, nil), startNode(t, v, nil)
+		rename := func(fs *vfs.FileSystem, oldName, newName string) (isUnmoved bool) {
+			require.NoError(t, fs.RenameWithOptions(t.Context(), meta.RootInode, oldName, meta.RootInode, newName, vfs.RenameReplace, vfs.RemovalOptions{
+				CheckMoves: func(_ context.Context, _, unmovedDirectories []uint64) error {
+					isUnmoved = len(unmovedDirectories) > 0
+					return nil
+				},
+			}))
+			return isUnmoved
+		}
+		changeMode := func(inode uint64, mode uint32) {
+			_, err := creator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Mode: &mode})
+			require.NoError(t, err)
+		}
+		inode := makeNestedDirectories(t, creator, "first", 1)
+		changeMode(inode, 0o700)
+		require.True(t, rename(creator, "first", "second"))
+		changeMode(inode, 0o750)
+		require.False(t, rename(creator, "second", "third"))
+
+		inode = makeNestedDirectories(t, creator, "returned", 1)
+		require.False(t, rename(other, "returned", "away") || rename(other, "away", "returned"))
+		changeMode(inode, 0o700)
+		require.False(t, rename(creator, "returned", "last"))
+	})
+}

@@ -77,3 +77,21 @@ func TestKernelFollowsADirectoryFromBeforeAChangeOfIncarnationOrLeader(t *testin
 		})
 	}
 }
+
+func TestFirstRenameOfADirectoryReadsNoBroadcastKeys(t *testing.T) {
+	t.Parallel()
+	const directoryCount = 200
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: "builtin"})
+	parent := testfs.MakeDirectory(t, cluster.GetMount(0, "job"))
+	var readCounts [2]float64
+	for index := range directoryCount {
+		path := testfs.MakeDirectory(t, fmt.Sprint(parent, "/", index))
+		for step := range readCounts {
+			readCounts[step] += measureCounter(t, cluster, 0, "leasefs_store_read_duration_seconds_count", func() {
+				require.NoError(t, unix.Rename(path, path+"+"))
+			})
+			path += "+"
+		}
+	}
+	require.Less(t, readCounts[0], readCounts[1]-directoryCount/2)
+}

@@ -69,6 +69,8 @@ type Inode struct {
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch atomic.Int64
 	times     directoryTimes
+	// unmovedRevision is that of a version up to which the directory has only had the name of its creation, or 0.
+	unmovedRevision atomic.Int64
 	// scan is set once the directory has been listed or searched.
 	scan atomic.Pointer[directoryScan]
 	// lookups is set once a path has been resolved through the directory while it was changing.
@@ -92,6 +94,16 @@ func (n *Inode) GetMode() LockMode { return LockMode(n.mode.Load()) }
 
 // HasCreationLock reports whether the node has held the exclusive lock since it created the file.
 func (n *Inode) HasCreationLock() bool { return n.hasCreationLock.Load() }
+
+// HasNeverMoved reports whether the directory is known to have had no rename up to its version at revision.
+func (n *Inode) HasNeverMoved(revision int64) bool { return revision == n.unmovedRevision.Load() }
+
+// NoteDirectoryVersion follows this node's commit of record at revision, in place of previous, which is nil at the creation.
+func (n *Inode) NoteDirectoryVersion(previous, record *meta.Inode, revision int64) {
+	if previous == nil || (n.HasNeverMoved(previous.Revision) && NameKey{previous.Parent, previous.Name}.IsNameOf(record)) {
+		n.unmovedRevision.Store(revision)
+	}
+}
 
 // CountRequests returns the uses since the inode entered the table.
 func (n *Inode) CountRequests() uint64 { return n.requestCount.Load() }

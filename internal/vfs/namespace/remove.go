@@ -29,7 +29,8 @@ type RemovalOptions struct {
 	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
 	IsDryRun bool
 	// CheckMoves, if not nil, can refuse a rename. It gets the moved directories after the read of their records, which the commit validates.
-	CheckMoves func(ctx context.Context, directories []uint64) error
+	// unmovedDirectories has those that are known to have had no earlier rename.
+	CheckMoves func(ctx context.Context, directories, unmovedDirectories []uint64) error
 	// IsBroadcastExclusive, if not nil, precedes CheckMoves for a rename that moves a directory. See txn.Transaction.MakeBroadcastExclusive.
 	IsBroadcastExclusive func(ctx context.Context) bool
 	// NoteBindings, if not nil, gets the inodes under the old and new name, or 0, before each commit of a rename.

@@ -77,12 +77,14 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err
 		}
-		var directories []uint64
-		for _, record := range records[:len(moved)] {
+		var directories, unmovedDirectories []uint64
+		for index, record := range records[:len(moved)] {
 			if err := t.getPublication().RequirePublished(record); err != nil {
 				return err
 			} else if record.IsDirectory() {
-				directories = append(directories, record.Number)
+				if directories = append(directories, record.Number); moved[index].Inode.HasNeverMoved(record.Revision) {
+					unmovedDirectories = append(unmovedDirectories, record.Number)
+				}
 			}
 		}
 		if len(directories) > 0 && options.IsBroadcastExclusive != nil && options.IsBroadcastExclusive(t.Context()) {
@@ -91,7 +93,7 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 			}
 		}
 		if options.CheckMoves != nil {
-			if err := options.CheckMoves(t.Context(), directories); err != nil {
+			if err := options.CheckMoves(t.Context(), directories, unmovedDirectories); err != nil {
 				return err
 			}
 		}

@@ -59,6 +59,11 @@ func (m *Manager) IsBroadcastDue(inode uint64, kind meta.BroadcastKind) bool {
 	return m.broadcasts.findDue(m.describeOwnBroadcast(inode, kind)) != nil
 }
 
+// IsCompleteOwnBroadcast reports whether this incarnation has written the key of broadcast at revision, and has only its deletion left to do.
+func (m *Manager) IsCompleteOwnBroadcast(broadcast meta.Broadcast, revision int64) bool {
+	return m.broadcasts.isComplete(broadcast, revision)
+}
+
 // WaitForBroadcast returns once the kernels of all other members have this incarnation's changes of one kind to inode. Concurrent
 // callers share a round. After the end of ctx it returns ErrNotificationPending, and leaves the round to ServeBroadcast.
 func (m *Manager) WaitForBroadcast(ctx context.Context, inode uint64, kind meta.BroadcastKind) error {
@@ -85,12 +90,16 @@ func (m *Manager) WaitForBroadcast(ctx context.Context, inode uint64, kind meta.
 	return err
 }
 
-// ServeBroadcast deletes a key once its work is done. After a failure the key is reported again.
-func (m *Manager) ServeBroadcast(pair kv.Pair) {
+// ServeBroadcast is for Queue.AddInTwoParts, and deletes a key once its work is done. After a failure the key is reported again. The waits
+// for the store are in the second part, so that any number of acknowledgements can share a transaction.
+func (m *Manager) ServeBroadcast(pair kv.Pair) (complete func()) {
 	broadcast, _ := meta.ParseBroadcast(pair.Key)
 	if broadcast.Sender == m.incarnation.ID {
-		m.serveOwnBroadcast(broadcast, pair)
-	} else if m.updateKernelCopy(broadcast.Inode, broadcast.Kind) == nil {
+		return func() { m.serveOwnBroadcast(broadcast, pair) }
+	} else if m.updateKernelCopy(broadcast.Inode, broadcast.Kind) != nil {
+		return nil
+	}
+	return func() {
 		var operation kv.Operation
 		lock.PlanAcknowledgement(&operation, pair)
 		_, _ = m.config.Transactions.Commit(&operation)
@@ -115,7 +124,9 @@ func (m *Manager) serveOwnBroadcast(broadcast meta.Broadcast, pair kv.Pair) {
 	}
 	var operation kv.Operation
 	operation.RequireRevision(pair.Key, pair.ModRevision)
-	if operation.Delete(pair.Key); broadcast.Kind == meta.RenameBroadcast { // The directory's next rename waits for this deletion.
+	operation.Delete(pair.Key)
+	// Another node's next rename of the directory waits for this deletion, and so does each exclusive one for a key with a value.
+	if broadcast.Kind == meta.RenameBroadcast && (len(pair.Value) > 0 || !m.broadcasts.getLastChange(state).hasOnlyReader(broadcast.Sender)) {
 		release(m.incarnation.Committer.Commit(&operation))
 	} else {
 		m.incarnation.Committer.Defer(&operation, release)

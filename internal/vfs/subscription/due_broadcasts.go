@@ -21,6 +21,10 @@ type broadcastChange struct {
 	readers  kv.Readers
 }
 
+func (c broadcastChange) hasOnlyReader(member uint64) bool {
+	return slices.Equal(c.readers, kv.Readers{member})
+}
+
 type broadcastState struct {
 	broadcast meta.Broadcast
 	// commitMutex is held during a change's commit, whose key can be reported before the reply.
@@ -87,13 +91,25 @@ func (d *dueBroadcasts) getLastChange(state *broadcastState) broadcastChange {
 	return state.lastChange
 }
 
+// isDue requires dueBroadcasts.mutex.
+func (s *broadcastState) isDue() bool {
+	return s.rounds.GetVersion() < s.lastChange.revision && !s.lastChange.hasOnlyReader(s.broadcast.Sender)
+}
+
 // findDue returns nil if no round is due.
 func (d *dueBroadcasts) findDue(broadcast meta.Broadcast) *broadcastState {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	state := d.states[broadcast]
-	if state == nil || state.rounds.GetVersion() >= state.lastChange.revision || slices.Equal(state.lastChange.readers, kv.Readers{broadcast.Sender}) {
-		return nil
+	if state := d.states[broadcast]; state != nil && state.isDue() {
+		return state
 	}
-	return state
+	return nil
+}
+
+// isComplete reports whether the change at revision is known, and needs no further round.
+func (d *dueBroadcasts) isComplete(broadcast meta.Broadcast, revision int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state := d.states[broadcast]
+	return state != nil && state.lastChange.revision >= revision && !state.isDue()
 }

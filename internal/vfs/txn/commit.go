@@ -44,7 +44,9 @@ func (t *Transaction) commit() error {
 	}
 	for index, edit := range t.edits {
 		n, record := edit.inode, edit.record
-		m.files.NoteVersion(changes[index], record)
+		if m.files.NoteVersion(changes[index], record); record.IsDirectory() {
+			n.NoteDirectoryVersion(edit.previous, record, revision.value)
+		}
 		m.config.Cache.NoteEdit(n, record, revision.value, edit.leased)
 		m.files.FinishEdit(n, record, edit.receipt, n == t.Victim)
 		if ticket := t.tickets[n]; ticket != nil {

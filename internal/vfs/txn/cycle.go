@@ -21,7 +21,7 @@ const maxAncestorConditions = kv.MaxWidth - 40
 // each rewrites the topology key, so the walk is valid if that key is unchanged at commit. It is also valid
 // if the ancestors' records are. Attempts alternate, so that neither unrelated moves nor changes of an ancestor starve it.
 func (t *Transaction) RequireNoCycle(moves []DirectoryMove) error {
-	if len(moves) == 0 {
+	if len(moves) == 0 || (!t.isFresh && t.tryRequireRememberedAncestors(moves)) {
 		return nil
 	}
 	topologyKey := meta.ClassTopology.Key()
@@ -55,10 +55,31 @@ func (t *Transaction) RequireNoCycle(moves []DirectoryMove) error {
 		t.RequireRevision(topologyKey, topology.ModRevision)
 		return nil
 	}
+	t.requireAncestors(ancestors)
+	return nil
+}
+
+// tryRequireRememberedAncestors is RequireNoCycle without a read. It reports false, and adds nothing, unless the remembered records show no cycle.
+func (t *Transaction) tryRequireRememberedAncestors(moves []DirectoryMove) bool {
+	var ancestors []*meta.Inode
+	for _, move := range moves {
+		for ancestor := move.NewParent; ancestor != meta.RootInode; ancestor = ancestors[len(ancestors)-1].Parent {
+			n := t.manager.config.Table.Find(ancestor)
+			if n == nil || n.GetRecord() == nil || n == move.Directory.Inode || len(ancestors) == maxAncestorConditions {
+				return false
+			}
+			ancestors = append(ancestors, n.GetRecord())
+		}
+	}
+	t.rewriteTopology()
+	t.requireAncestors(ancestors)
+	return true
+}
+
+func (t *Transaction) requireAncestors(ancestors []*meta.Inode) {
 	for _, record := range ancestors {
 		t.RequireRevision(meta.ClassInode.Key(record.Number), record.Revision)
 	}
-	return nil
 }
 
 // MakeBroadcastExclusive follows RequireNoCycle. It gives the rename's broadcast the value meta.ExclusiveBroadcast, and adds the

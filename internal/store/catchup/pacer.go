@@ -16,8 +16,8 @@ const (
 	minRate, maxRate, logRateFactor = 8 << 20, 4 << 30, 2
 	// Above that, it follows the clients' latency, which may rise to latencyFactor times its baseline plus latencyMargin.
 	latencyFactor, latencyMargin = 1.1, 50 * time.Microsecond
-	// maxRateStep is the largest factor by which one interval changes the rate.
-	maxRateStep = 1.2
+	// maxRateStep is the largest factor by which one interval changes the rate. It rises only if minUsedShare of it was used.
+	maxRateStep, minUsedShare = 1.2, 0.7
 	// After maxActiveCount consecutive intervals with a transfer, one without measures the baseline again, because the load may have changed.
 	maxActiveCount = 7
 	// smoothing is the inverse weight of an interval in the baseline and in the log's rate.
@@ -49,9 +49,10 @@ type Pacer struct {
 	baseline      time.Duration
 	// nextSendTime is the monotonic time from which the bytes sent so far are within the rate.
 	nextSendTime time.Duration
-	// isLimited and isPaused apply to the current interval. hasSent and hasWaited describe it.
-	isLimited, isPaused, hasSent, hasWaited bool
-	activeCount, inactiveCount              int
+	// isLimited and isPaused apply to the current interval. isActive and sentBytes describe it.
+	isLimited, isPaused, isActive bool
+	sentBytes                     int
+	activeCount, inactiveCount    int
 }
 
 // WaitToSend returns nil once byteCount bytes may be sent.
@@ -76,12 +77,12 @@ func (p *Pacer) trySend(byteCount int, now time.Duration) (delay time.Duration) 
 	case p.isPaused:
 		return maxPacerPollTime
 	case now < p.nextSendTime:
-		p.hasWaited = true
+		p.isActive = true
 		return min(p.nextSendTime-now, maxPacerPollTime)
 	default:
 		p.nextSendTime = max(p.nextSendTime, now-maxBurstTime) + time.Duration(float64(byteCount)/p.rate*float64(time.Second))
 	}
-	p.hasSent = true
+	p.isActive, p.sentBytes = true, p.sentBytes+byteCount
 	return 0
 }
 
@@ -92,9 +93,9 @@ func (p *Pacer) EndInterval(interval Interval) (rate float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.logRate += (float64(interval.LogBytes)/interval.Length.Seconds() - p.logRate) / smoothing
-	if isActive := p.hasSent || p.hasWaited; isActive {
+	if p.isActive {
 		p.activeCount, p.inactiveCount = p.activeCount+1, 0
-		p.adjustRate(interval.Latency)
+		p.adjustRate(interval)
 	} else {
 		p.activeCount, p.inactiveCount = 0, p.inactiveCount+1
 		p.updateBaseline(interval.Latency)
@@ -103,20 +104,20 @@ func (p *Pacer) EndInterval(interval Interval) (rate float64) {
 		p.rate = 0
 	}
 	p.rate = min(max(p.rate, minRate, logRateFactor*p.logRate), maxRate)
-	p.isLimited, p.isPaused, p.hasSent, p.hasWaited = interval.Latency != 0, p.activeCount >= maxActiveCount, false, false
+	p.isLimited, p.isPaused, p.isActive, p.sentBytes = interval.Latency != 0, p.activeCount >= maxActiveCount, false, 0
 	if !p.isLimited || p.inactiveCount > 1 {
 		return 0
 	}
 	return p.rate
 }
 
-// adjustRate raises the rate only if that was the limit.
-func (p *Pacer) adjustRate(latency time.Duration) {
+// adjustRate raises the rate only while it is the limit. Otherwise it would grow beside a slow receiver, which then takes bursts.
+func (p *Pacer) adjustRate(interval Interval) {
 	step := maxRateStep
-	if latency != 0 {
+	if latency := interval.Latency; latency != 0 {
 		step = min(max((latencyFactor*float64(p.baseline)+float64(latencyMargin))/float64(latency), 1/maxRateStep), maxRateStep)
 	}
-	if step < 1 || p.hasWaited {
+	if step < 1 || float64(p.sentBytes) > minUsedShare*p.rate*interval.Length.Seconds() {
 		p.rate *= step
 	}
 }

@@ -80,3 +80,18 @@ func TestCatchUpIsNotLimitedWithoutCommits(t *testing.T) {
 	meanRate, _ := link.runIntervals(20, true)
 	require.Greater(t, meanRate, 0.99*link.capacity)
 }
+
+func TestRateDoesNotGrowBesideASlowReceiver(t *testing.T) {
+	var pacer Pacer
+	var rate float64
+	for now := time.Hour; now < time.Hour+time.Minute; now += PacingInterval {
+		for sendTime, sentCount := now, 0; sentCount < 2 && sendTime < now+PacingInterval; { // It takes 20 MiB/s, in bursts.
+			delay := pacer.trySend(mebibyte, sendTime)
+			if sendTime += delay; delay == 0 {
+				sentCount++
+			}
+		}
+		rate = max(rate, pacer.EndInterval(Interval{Length: PacingInterval, Latency: idleLatency}))
+	}
+	require.Less(t, rate, float64(40*mebibyte))
+}

@@ -21,6 +21,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,9 @@ const (
 	protocolVersion = 3
 	maxFrameBytes   = 64 << 20
 	dialTimeout     = time.Second
+	// TransferTimeout is how long the receiver of a snapshot may read nothing, as while it syncs a file. TCP_USER_TIMEOUT also
+	// applies to a closed window, and a failed transfer starts again from its first byte.
+	TransferTimeout = 30 * time.Second
 )
 
 // Purpose says what a connection carries.
@@ -67,6 +71,7 @@ type Connection struct {
 	// Timeout limits each single read from the socket, if not 0.
 	Timeout time.Duration
 
+	writeTimeout time.Duration
 	socket       net.Conn
 	stopWatching func() bool
 	reader       *bufio.Reader
@@ -95,14 +100,14 @@ func (socket timedSocket) Read(buffer []byte) (int, error) {
 }
 
 func (socket timedSocket) Write(buffer []byte) (int, error) {
-	if err := socket.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := socket.socket.SetWriteDeadline(time.Now().Add(socket.writeTimeout)); err != nil {
 		return 0, err
 	}
 	return socket.socket.Write(buffer)
 }
 
 func newConnection(ctx context.Context, socket net.Conn) *Connection {
-	connection := &Connection{socket: socket, Timeout: dialTimeout}
+	connection := &Connection{socket: socket, Timeout: dialTimeout, writeTimeout: writeTimeout}
 	connection.stopWatching = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	connection.reader = bufio.NewReaderSize(timedSocket{connection}, 128<<10)
 	connection.writer = bufio.NewWriterSize(timedSocket{connection}, 128<<10)
@@ -115,7 +120,11 @@ func Dial(ctx context.Context, address string, tlsConfig *tls.Config, hello Hell
 }
 
 func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, wrap func(*net.TCPConn) (net.Conn, error)) (*Connection, error) {
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: setUserTimeout}
+	unacknowledgedTimeout, blockedTimeout := userTimeout, writeTimeout
+	if hello.Purpose == PurposeSnapshot {
+		unacknowledgedTimeout, blockedTimeout = TransferTimeout, TransferTimeout
+	}
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error { return setUserTimeout(socket, unacknowledgedTimeout) }}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err == nil {
 		socket, err = wrap(socket.(*net.TCPConn))
@@ -136,7 +145,7 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hell
 		socket = tls.Client(socket, tlsConfig) // the first write does the handshake
 	}
 	connection := newConnection(ctx, socket)
-	hello.Version = protocolVersion
+	hello.Version, connection.writeTimeout = protocolVersion, blockedTimeout
 	connection.isCompressing = hello.Purpose == PurposeLog
 	if err = connection.WriteJSON(hello); err == nil && hello.Purpose == PurposeLog {
 		err = switchable.switchToBlocking()

@@ -23,9 +23,9 @@ const (
 	userTimeout = 2 * time.Second
 )
 
-func setUserTimeout(_, _ string, socket syscall.RawConn) (err error) {
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) (err error) {
 	if controlErr := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	}); controlErr != nil {
 		return controlErr
 	}

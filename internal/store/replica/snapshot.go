@@ -23,7 +23,7 @@ const (
 	// transferDirectory holds exports and incoming snapshots. It is emptied at startup.
 	transferDirectory = "transfer"
 	// transferTimeout allows for the export before a transfer and the installation after it.
-	transferTimeout = 30 * time.Second
+	transferTimeout = peer.TransferTimeout
 	// stallTimeout ends a transfer from a paused leader, which would block that of its successor.
 	stallTimeout = 5 * time.Second
 )

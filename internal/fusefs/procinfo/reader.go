@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,7 @@ type Reader struct {
 	ids            idSampler
 	lineages       lineageCache
 	processGuesses processGuesses
+	childless      [processGuessCount]atomic.Pointer[childlessProcess]
 	closeCounts    closeCounts
 	ownMounts      ownMountTable
 	blocked        blockedInspections

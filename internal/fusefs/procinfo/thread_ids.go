@@ -101,13 +101,24 @@ func (r *Reader) listNewDescendants(process uint32, start IDPosition, maxCost in
 	return slices.DeleteFunc(processes, func(id uint32) bool { return !r.mayDescendFrom(id, process, end) }), true
 }
 
+// childlessProcess had one thread and no child after position. That stays true until the kernel assigns another id.
+type childlessProcess struct {
+	process  uint32
+	position IDPosition
+}
+
 // IsChildless is true only if process has one thread and no child. That thread must wait for a reply, so that it starts neither.
 func (r *Reader) IsChildless(process uint32) bool {
-	if !r.isHost || r.countThreads(process) != 1 {
+	current, cached := childlessProcess{process, r.ReadIDPosition()}, &r.childless[process%processGuessCount]
+	if previous := cached.Load(); previous != nil && *previous == current && current.position.epoch != 0 {
+		return true
+	} else if !r.isHost || r.countThreads(process) != 1 {
+		return false
+	} else if children, isKnown := r.readThreadFile(process, fmt.Sprintf("task/%d/children", process)); !isKnown || children != "" {
 		return false
 	}
-	children, isKnown := r.readThreadFile(process, fmt.Sprintf("task/%d/children", process))
-	return isKnown && children == ""
+	cached.Store(new(current))
+	return true
 }
 
 // isInUnrelatedSession is true only if no chain of new processes leads from ancestor to process. Each link of such a chain keeps the

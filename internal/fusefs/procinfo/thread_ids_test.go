@@ -144,3 +144,13 @@ func TestSessionExcludesOnlyProcessesThatNoNewChainReaches(t *testing.T) {
 	require.False(t, Host.isInUnrelatedSession(otherMember, member, newLeader), "its parent has started a session")
 	require.False(t, Host.isInUnrelatedSession(otherMember, leader, [2]idRange{}), "the ancestor can have left that session")
 }
+
+func TestProcessIsChildlessUntilItForks(t *testing.T) {
+	s := startShell(t)
+	require.True(t, Host.IsChildless(s.process))
+	require.True(t, Host.IsChildless(s.process))
+	s.runLine("exec 5< <(exec sleep 1000)")
+	defer s.runLine("kill $!")
+	require.False(t, Host.IsChildless(s.process))
+	require.False(t, Host.IsChildless(uint32(os.Getpid())), "a process with several threads")
+}

@@ -23,9 +23,9 @@ The first read of each published file qualifies, so a commit in the request woul
 | Stored time | Delay | Other nodes' locks |
 |---|---|---|
 | Over 24 h old | At most 0.5 s | Recalled, or a file that is always locked would look unused. This happens once a day for each file |
-| Newer, but not after the last change | 30 s, and again every 30 s | Never recalled, so a new reference that 48 nodes map keeps its pages |
+| Newer, but not after the last change | 30 s, and again every 30 s. First after 2 s for a [new file among long-lived ones](#evicted-keys) | Never recalled, so a new reference that 48 nodes map keeps its pages |
 
-A file that is removed within the delay costs one read and no commit. Others cost one read and one commit of two keys; see [the cost](#cost). A benchmark whose retention is under 30 s hides most of that.
+A file that is removed within its delay costs one read and no commit. Others cost one read and one commit of two keys; see [the cost](#cost). A benchmark whose retention is under 30 s hides most of that.
 The update never publishes the node's own buffer: no kernel lock excludes a running write, so the buffer could hold a part of one.
 
 ## Cost
@@ -51,6 +51,29 @@ A file that still exists costs two key writes, which is a quarter more for the m
 | Keep the record of the read, and skip the query | A removed file would then cost a failed commit, which is logged |
 | Wait for up to 10 minutes while the leader paces its clients | It takes the writes out of a short peak, but gives up the documented 30 s, and a long peak pays anyway |
 | Ignore a read within a minute of the last change | It would be free for the main job, and harmless to a purge. But an atime after the mtime would no longer show that a file was read |
+
+### Evicted keys
+
+On 48 machines with 16 million files, the writer's p50 rose from 45 to 80 ms when the updates began. Two causes fit that; neither was confirmed on those machines.
+
+- **The keys were no longer cached.** 30 s of the peak fill the store's 256 MiB of records. The leader then reads its disk for the query, and every replica for the two writes.
+- **Calls waited for those reads.** The query of 112 keys shared its request with the node's lookups. It now has its own.
+
+So the delay pays only for a file that is removed meanwhile. One read in 16 still waits 30 s, and shows how many new files need a commit then. From three quarters on, the others are stored after 2 s.
+A failed early attempt keeps the one at 30 s, and a file that changes again gets none. The costs: up to a quarter of the commits are for files that would have been removed in time, or all of them
+for 30 s after a job turns to short-lived files; and the first 30 s of a job are stored late as before.
+
+One replica with 400,000 files and `--store-cache 22MiB`, which is scaled to the rate of 600 files/s without deletes. Three alternating runs on four shared cores, whose latencies were too noisy to compare:
+
+| Share of the replica's CPU time | Before | Early |
+|---|---|---|
+| Pebble reads of single keys | 19.4; 16.3; 15.3% | 4.4; 4.5; 4.3% |
+| Loads for cold writes, which creates need too | 6.0; 5.0; 4.6% | 2.8; 2.6; 2.6% |
+
+With 600,000 files and 1,000 a second, the first row was 17.2% before and 2.4% with a fixed delay of 1 s. That delay was not kept, because each temporary file would cost a commit.
+
+**Wrong guesses:** that the node pays (it was 0.5% of all CPU time), and that the transactions of 112 updates hold up the apply loop (about 4 µs each while cached). A first trial on an empty store with a
+larger cache showed nothing, because the keys were still cached at 30 s. Cached updates cost the replicas about 15% of what the file's publication does. That remains, and so does one query for each removed file.
 
 ## Races
 

@@ -1,4 +1,4 @@
-Status: built. It has [run on separate machines](network-commit.md#on-48-machines), but was not measured alone there.
+Status: built. It has [run on separate machines](network-commit.md#on-48-machines), before the changes under [Wake-ups](#wake-ups).
 
 # The NBD server does its own I/O
 
@@ -32,3 +32,33 @@ One connection over loopback, with client and server on the same four cores, and
 Reading 128 KiB of ciphertext at a time in the client gave 816 to 984, and was not kept. A client still sends small requests behind its large writes.
 
 `TestNBDFenceDrainsRunningWrite` fails if a write releases the switch early, and `TestNBDServerConfirmsNoFailedWrite` if writes share a description.
+
+## Wake-ups
+
+At the peak on 48 machines a server used 0.8 cores, and its host withheld 1 to 60% of the time, so a wake-up could take milliseconds. A request woke 4.4 threads: the receiver, a second one for its goroutine,
+the runtime's monitor, and the writer after each disk request.
+
+Servers side by side on four shared cores and ext4, each with eight connections and Poisson arrivals of 650 small writes and 1,250 small reads a second. Each figure is relative to the unchanged server in the same run.
+
+| Change | CPU time | Wake-ups |
+|---|---|---|
+| Socket calls that the runtime does not see; writes only | −1; −4% | −1; −3% |
+| And a write releases its processor at once; writes only | −17; −17% | −30; −26% |
+| Those socket calls, and the receiver answers a cached small read; reads only | −34; −31% | −62; −53% |
+| **All three** | −18; −20; −18% | −30; −31; −34% |
+| The same beside 650 reads of 256 KiB a second | −8; −8% | −12; −8% |
+
+The median small read fell by 11 to 13%, and that of a write did not change. One connection's 1 MiB writes ran at 243 to 626 MiB/s against 333 to 500, and its reads at 354 to 738 against 378 to 710, in six alternating runs.
+
+The cached read is a raw `preadv2`, which must not wait for a stalled disk: the next garbage collection would stop the server, with its fence port. So it needs `O_NOATIME`, a `cachestat` that finds every page (Linux 6.5) and `RWF_NOWAIT`,
+and otherwise takes the old path. It can still start the kernel's readahead from a marked page, which waits if the device's queue is full. With the file system frozen for 1.5 s, the reads' p99 stayed at 1.1 ms.
+
+| Not kept | Result |
+|---|---|
+| Large cached reads in raw calls too | 5% less CPU time. But a cold stream meets a marked page in every readahead window |
+| Large reads that release the processor at once | No change |
+| The client reads 288 KiB of ciphertext at a time, in place of two records | A node that reads 42 MB/s used 103, 90 and 89 ms/s against 102, 96 and 81 |
+| And `SO_RCVLOWAT` for the rest of a large reply | 103, 91 and 86, with as many wake-ups and packets |
+| The server fills the holes of a sparse file ahead of the writes | On paper. A first write of 32 KiB took 616 µs against 366 on ext4 without a journal, and 1,288 against 447 with one; `fallocate` gains nothing. That is about 1% of a file's time, and a fill doubles the bytes, so the manual advises a written file |
+
+A node's 2 to 3 ms for each MiB of large reads are 18% the copy to the caller, 16% AES-GCM, 12% `recvfrom`, 9% `epoll`, 7% other copies and 5% the checksum. In all, the disk path is about a fifth of a node's CPU time at the peak.

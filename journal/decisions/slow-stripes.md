@@ -58,3 +58,11 @@ The rig with six disk servers and two nodes on four cores, at a load average of 
 
 Without a stopped server, a node skipped 0 to 12% as much as it wrote, and 21 to 41% when the load saturated the cores. `leasefs_disk_skipped_bytes_total` counts that.
 Reads of data that is already on a slow server still wait for it.
+
+## At the peak on 48 machines
+
+A server whose host withheld 60% of its time received a quarter of the bytes of an undisturbed one. Its TCP round trip was 32 ms against 9, delayed acknowledgements included, and its sockets had no unsent data.
+So replies wait below the server, in the tunnel and for a CPU. A limit on all connections' unacknowledged bytes could not tell that queue from a slow node's, and was not built.
+
+Four groups in flight were tried again, on two nodes side by side at 312 files/s each and 9 ms from the servers. The writer's p50 was 14.0, 14.8 and 14.6 ms against 16.3, 17.0 and 17.0, for 32 to 54% more writes and 8 to 12% more packets.
+It stays at two, because slow hosts and their packets limit the peak.

@@ -48,6 +48,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Unlabeled stripes need a proof from the file data](decisions/proof-of-stripes.md)
 - [Disk outages, and NBD sessions that outlive their connections](decisions/disk-outages.md)
 - [Slow leaders, lagging replicas and flapping nodes](decisions/slow-machines.md)
+- [The leader is chosen by its commit latency](decisions/leader-choice.md)
 - [The leader keeps its log on disk for a follower that is catching up](decisions/replica-catch-up.md)
 - [Stores to the holes of a mapping](decisions/reserved-holes.md)
 - [The next incarnation takes back what nobody needed](decisions/reclaim-after-a-fence.md)

@@ -35,7 +35,7 @@ In that saturated run, `/proc/stat` of the replicas counted these ticks:
 Its reads and its heartbeats both took 7 to 8 ms, at only 16,000 requests/s. The [handover of a slow leader](slow-machines.md) needs stalls of 50 ms, and did not start.
 A leader now also hands over after three seconds in each of which steal is a quarter of busy plus steal time, and a quarter of a core. The successor must have had at most a tenth.
 Replicas that share a machine read the same counters, so they do not hand over. A follower has less load, and may turn out no better; the demotion period of two minutes bounds the transfers.
-The steal moves: at 1,000 files/s, a minute later, a follower had the most. Only the decision has tests, because a test cannot cause steal time.
+The steal moves: at 1,000 files/s, a minute later, a follower had the most. Only the decision has tests, because a test cannot cause steal time. That rule is [replaced](leader-choice.md).
 
 ## Requests in flight
 

@@ -1,4 +1,4 @@
-Status: built. A slow leader hands over to a follower that measures itself as fast, and a flapping node must stay connected before it joins again.
+Status: built. A flapping node must stay connected before it joins again. The rule for a slow leader is [replaced](leader-choice.md).
 
 # Slow machines
 
@@ -49,4 +49,4 @@ frame protocol, and the idle timeout of locks. None is the cause. The delay move
 With `store bench` alone, the leader's writes fell from 7,900 and 4,600 a second to 2,600 and 1,100 for four to seven seconds after a restart on shared cores. On its own core they fell from 5,100 and 5,200 to 3,600 and 4,600,
 within the noise of the run. No write took over 66 ms in the leader. The slowest call after any restart was a contended `flock` at 0.99 s; 1.8 s did not recur.
 
-Nothing was changed. A replica that has its documented four cores does not disturb the others, and pacing its catch-up would prolong the time without redundancy.
+Nothing was changed then. A replica that has its documented four cores does not disturb the others' CPUs. It does take the leader's network, so the catch-up is now [paced](replica-catch-up.md#the-rate-of-a-catch-up).

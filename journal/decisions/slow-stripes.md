@@ -21,7 +21,7 @@ with the nodes' steal time as a further variable. Latencies are those of the med
 None of them changes the rate measurably, so the pacing stayed and the slices were removed. The run showed two other causes.
 
 **The leader stayed on a slow host.** A short stall moved the role to a replica that then lost 65% of its CPU time, and the rate fell from 9,500 to 4,300 files/s for 45 s. Both others were within
-their [demotion](slow-machines.md) of two minutes. That now starts at 8 s, and doubles while it recurs.
+their [demotion](slow-machines.md) of two minutes. That then started at 8 s, and doubled while it recurred. The rule is [replaced](leader-choice.md).
 
 **Every writer passes through the slowest disk server.** At the peak, the hosts of the 12 servers withheld 0 to 62% of their time, and three of them 35% or more. Blocks are allocated in sequence, so a node reaches each stripe
 within 3 MiB, and its one group in flight makes all later writes wait there. A writer's `close` averaged 76 ms, although a disk write averaged 16 and a commit 12.

@@ -32,19 +32,23 @@ type machine struct {
 func (m *machine) runWindow(end time.Duration, isLeader bool) Window {
 	const sleepTime, roundTrip = 20 * millisecond, 100 * microsecond
 	m.meter.RoundTrips.AddSample(roundTrip) // One heartbeat meets no delay.
-	for next := time.Duration(0); ; m.wakeUpTime = next {
-		if next = m.cpuStall.delayEnd(m.wakeUpTime + sleepTime + m.wakeUpDelay); next > end {
+	for {
+		next := m.cpuStall.delayEnd(m.wakeUpTime + sleepTime + m.wakeUpDelay)
+		if next > end {
 			break
 		}
 		m.meter.WakeUps.AddSample(next - m.wakeUpTime - sleepTime)
 		m.meter.RoundTrips.AddSample(roundTrip + m.wakeUpDelay)
+		m.wakeUpTime = next
 	}
-	for next := time.Duration(0); ; m.writeTime = next {
-		if next = m.cpuStall.delayEnd(m.diskStall.delayEnd(m.writeTime + m.logWriteTime + m.wakeUpDelay)); next > end {
+	for {
+		next := m.cpuStall.delayEnd(m.diskStall.delayEnd(m.writeTime + m.logWriteTime + m.wakeUpDelay))
+		if next > end {
 			break
 		}
 		m.meter.LogWrites.AddSample(next - m.writeTime)
 		m.meter.Commits.AddSample(next - m.writeTime + roundTrip + 2*m.wakeUpDelay + m.queueTime)
+		m.writeTime = next
 	}
 	return m.meter.EndWindow(WindowLength, isLeader)
 }

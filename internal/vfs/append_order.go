@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
@@ -42,4 +43,14 @@ func (s *session) runAfterEarlierAppends(ctx context.Context, n *inode, isOrdere
 		}
 		return plan(t)
 	})
+}
+
+// serveRenewalRequest acknowledges at once, because the sender waits only for the revisions of the appender key.
+func serveRenewalRequest(s *session, request kv.Pair) {
+	n := s.fs.table.acquire(meta.GetKeyNumber(request.Key, 1))
+	defer s.fs.table.release(n)
+	s.appender.RenewInBackground(&n.appends)
+	var operation kv.Operation
+	lock.PlanAcknowledgement(&operation, request)
+	_, _ = s.Committer.Commit(&operation) // After a failure, the key is reported again.
 }

@@ -2,14 +2,17 @@ package vfs_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
@@ -69,6 +72,14 @@ func (l *changedLog) countSlowChanges(roundCount int, change func(*changedLog)) 
 	return slowCount
 }
 
+// makeKeyPassive repeats a change until the only appender has seen the gate close in several maintenance passes.
+func (l *changedLog) makeKeyPassive(v *memvolume.Volume) {
+	l.countSlowChanges(30, (*changedLog).extendFile)
+	snapshot, err := v.Client.Read(l.t.Context(), kv.List(meta.ClassAppender.Key(l.inode)))
+	require.NoError(l.t, err)
+	require.Equal(l.t, meta.PassiveAppender, string(snapshot.Results[0].GetFirst().Value))
+}
+
 func (l *changedLog) requireExpectedContent() {
 	for _, handle := range append(l.appenders, l.changer) {
 		require.NoError(l.t, handle.Flush(l.t.Context(), 1))
@@ -103,7 +114,7 @@ func TestAppenderWithAPassiveKeyBuffersABurst(t *testing.T) {
 			requestCount.Add(1)
 			return memstore.Delivery{}
 		}))
-		l.countSlowChanges(10, (*changedLog).extendFile)
+		l.makeKeyPassive(v)
 		requestCount.Store(0)
 		for range appendCount {
 			l.appendOnEachNode()
@@ -118,7 +129,7 @@ func TestWriteFollowsAnAppendThatIsRetainedUnderAPassiveKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOutage(t, false)
 		l := createChangedLog(t, o.remote, o.local)
-		l.countSlowChanges(10, (*changedLog).extendFile)
+		l.makeKeyPassive(o.volume)
 		o.setActive(true)
 		time.AfterFunc(25*time.Second, func() { o.setActive(false) })
 		result := make(chan error, 1)
@@ -144,19 +155,51 @@ func reportSlowCall(call func()) (violation error) {
 
 func TestRepeatedChangesBesideAFastAppenderDoNotWait(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		l := createChangedLog(t, startNode(t, v, nil), startNode(t, v, nil))
 		for range 10 {
-			for range 100 {
-				l.appendOnEachNode()
+			for _, change := range []func(){l.extendFile, l.setModifyTime} {
+				for range 100 {
+					l.appendOnEachNode()
+				}
+				require.NoError(t, reportSlowCall(change))
 			}
-			violation = reportSlowCall(l.extendFile)
 		}
 		l.requireExpectedContent()
 	})
-	knownbug.ExpectViolation(t, "E240", "the call has waited", violation)
+}
+
+// Each request causes a renewal, but only one whose publication began after a wait may end that wait.
+func TestConcurrentWaitersFollowTheAppendsOfASlowNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		slowNode := startNode(t, v, func() memstore.Delivery {
+			return memstore.Delivery{RequestDelay: 7 * time.Millisecond, ReplyDelay: 7 * time.Millisecond}
+		})
+		l := createChangedLog(t, startNode(t, v, nil), slowNode)
+		var isDone atomic.Bool
+		var waiters sync.WaitGroup
+		for range 3 {
+			node := startNode(t, v, nil)
+			waiters.Go(func() {
+				for ; !isDone.Load(); time.Sleep(10 * time.Millisecond) {
+					_, err := node.SetAttributes(t.Context(), l.inode, vfs.AttributeChange{ModifyTime: new(int64(1))})
+					assert.NoError(t, err)
+				}
+			})
+		}
+		for range 30 {
+			for range 50 {
+				l.appendOnEachNode()
+			}
+			l.extendFile()
+		}
+		isDone.Store(true)
+		waiters.Wait()
+		l.requireExpectedContent()
+	})
 }
 
 func TestModifyTimeChangeBesideARetainedAppendDoesNotWait(t *testing.T) {

@@ -2,7 +2,7 @@
 //
 // # Lock order
 //
-//  1. Buffer.publishing, which is held across commits and the wait for the exclusive lock.
+//  1. Buffer.passes and then Buffer.publishing, which are held across commits and the wait for the exclusive lock.
 //  2. The release of the inode's lock, and the metacache.Inode.Mutex.
 //  3. Buffer.mutex.
 //  4. The mutexes that Files.ReportLostWrites takes, and those of a reservation and a completeness.File.

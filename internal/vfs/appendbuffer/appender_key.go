@@ -89,8 +89,9 @@ func (a *Appender) planWithdrawal(b *Buffer, operation *kv.Operation) {
 	}
 }
 
-// maintain publishes the appends and stores their loss. It then renews or deletes the appender key, if any.
-func (a *Appender) maintain(ctx context.Context, b *Buffer) {
+// runPass publishes the appends and stores their loss. It then commits the renewal or deletion of the appender key that plan adds, if that
+// key exists. It requires passes, so the second renewal that a waiter sees comes from a pass that began after its wait.
+func (a *Appender) runPass(ctx context.Context, b *Buffer, plan func(*kv.Operation)) {
 	if retention.GetCause(a.Publish(ctx, b)) != retention.None { // Any other failure is a loss, or has ended the incarnation.
 		return
 	}
@@ -101,13 +102,39 @@ func (a *Appender) maintain(ctx context.Context, b *Buffer) {
 	if b.registeredAppender.Load() != a || b.completeness.HasLoss() {
 		return
 	}
-	a.sampleGate(ctx, b)
-	prefersPassiveKey := b.gateHistory.finishPass(a.incarnation.Now())
 	var operation kv.Operation
-	if b.isIdle.Store(!b.isActive.Swap(false)); !b.isIdle.Load() || !a.planUnregistration(b, &operation) {
-		a.planAppenderKey(b, &operation, b.deactivateIfIdle(prefersPassiveKey))
-	}
+	plan(&operation)
 	a.commitAppenderKey(b, &operation)
+}
+
+// maintain is the periodic pass, which also deactivates or deletes an idle key.
+func (a *Appender) maintain(ctx context.Context, b *Buffer) {
+	if b.passes.Lock(ctx) != nil {
+		return
+	}
+	defer b.passes.Unlock()
+	a.runPass(ctx, b, func(operation *kv.Operation) {
+		a.sampleGate(ctx, b)
+		prefersPassiveKey := b.gateHistory.finishPass(a.incarnation.Now())
+		if b.isIdle.Store(!b.isActive.Swap(false)); !b.isIdle.Load() || !a.planUnregistration(b, operation) {
+			a.planAppenderKey(b, operation, b.deactivateIfIdle(prefersPassiveKey))
+		}
+	})
+}
+
+// RenewInBackground runs a pass for another node that waits for the appender key. Concurrent requests share one.
+func (a *Appender) RenewInBackground(b *Buffer) {
+	if !a.IsRegistered(b) || b.isRenewalQueued.Swap(true) {
+		return
+	}
+	a.config.Table.Retain(b.inode)
+	a.config.Tasks.Go(func() {
+		defer a.config.Table.Release(b.inode)
+		b.passes.MustLock()
+		defer b.passes.Unlock()
+		b.isRenewalQueued.Store(false)
+		a.runPass(a.incarnation.Lifetime, b, func(operation *kv.Operation) { a.planAppenderKey(b, operation, b.mayDelayAppends.Load()) })
+	})
 }
 
 // commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again, unless isFenced.

@@ -51,6 +51,10 @@ type Buffer struct {
 	lockWaitSequence atomic.Uint64
 	gateHistory      gateHistory
 
+	// passes is held during runPass. isRenewalQueued means that a task of RenewInBackground has yet to acquire it.
+	passes          wait.Mutex
+	isRenewalQueued atomic.Bool
+
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
 	// These two are guarded by publishing.

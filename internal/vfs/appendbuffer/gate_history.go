@@ -8,7 +8,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// A change that must follow other nodes' appends waits for two maintenance passes of each active appender key, and ends shared append
+// A change that must follow other nodes' appends waits for two renewals of each active appender key, and ends shared append
 // mode. So a node that sees the gate close repeatedly keeps its key passive while it appends at a low rate. The order of changes depends
 // only on the key, so a wrong guess only costs time.
 

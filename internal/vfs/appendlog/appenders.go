@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	appenderPollInterval = 20 * time.Millisecond
+	// The interval between two reads of the appender keys doubles from the first value to the second.
+	minAppenderPollInterval, maxAppenderPollInterval = 2 * time.Millisecond, 20 * time.Millisecond
 	// renewalsPerWait is 2, because the pass of the first renewal may have begun before the wait.
 	renewalsPerWait = 2
 )
@@ -48,10 +49,11 @@ func (l *Log) waitForSelectedAppenders(ctx context.Context, number uint64, isSta
 	}
 	// revisions has the distinct revisions that were seen of each awaited key.
 	revisions := map[string][]int64{}
-	for startRevision := snapshot.Revision; ; {
+	for startRevision, interval := snapshot.Revision, minAppenderPollInterval; ; interval = min(2*interval, maxAppenderPollInterval) {
 		isWaiting := false
+		var unrequested []uint64
 		for _, pair := range snapshot.Results[0].Pairs {
-			appender := meta.GetKeyNumber(pair.Key, 1)
+			appender, isNewRevision := meta.GetKeyNumber(pair.Key, 1), !slices.Contains(revisions[pair.Key], pair.ModRevision)
 			revisions[pair.Key] = slices.Compact(append(revisions[pair.Key], pair.ModRevision))
 			if appender == l.incarnation.ID || pair.CreateRevision > startRevision || len(revisions[pair.Key]) > renewalsPerWait || !isSelected(pair) {
 				continue
@@ -61,11 +63,16 @@ func (l *Log) waitForSelectedAppenders(ctx context.Context, number uint64, isSta
 				return err
 			} else if err := l.MarkIfAppenderRevoked(ctx, pair.Key); err != nil {
 				return err
+			} else if isNewRevision {
+				unrequested = append(unrequested, appender)
 			}
+		}
+		if len(unrequested) > 0 { // ctx cannot interrupt a commit. After a failure, the maintenance passes renew the keys.
+			go func() { _ = l.config.Locks.RequestRenewals(l.incarnation.Lifetime, number, unrequested) }()
 		}
 		if !isWaiting {
 			return nil
-		} else if err := wait.Sleep(ctx, appenderPollInterval); err != nil {
+		} else if err := wait.Sleep(ctx, interval); err != nil {
 			return err
 		} else if err := l.incarnation.WaitUntilValid(ctx); err != nil {
 			return err

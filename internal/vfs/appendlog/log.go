@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -30,6 +31,7 @@ type Config struct {
 	Storage      *writeback.Storage
 	Horizon      *alloc.Horizon
 	Quotas       *quota.Tracker
+	Locks        *lock.Manager
 }
 
 // Log serves one incarnation. It is safe for concurrent use.

@@ -212,7 +212,7 @@ func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
 // The close must fail with errno unless that is 0, because it then saves nothing.
 func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno) {
 	f.update(w, func() {
-		w.runningCloseCount++
+		w.runningCloseCount, w.hasClosed, w.isCloseDeferred = w.runningCloseCount+1, true, false
 		if isWriter || isLast {
 			errno = f.markFailedChanges(w)
 		}
@@ -320,7 +320,14 @@ func (f *File) NoteRemoteEmptying(writeCount uint64) {
 }
 
 // NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
-func (f *File) NoteRelease(w *Writer) { f.update(w, func() { w.isReleased = true }) }
+func (f *File) NoteRelease(w *Writer) {
+	f.update(w, func() {
+		if w.isReleased = true; w.isCloseDeferred {
+			w.isCloseDeferred = false
+			w.finish()
+		}
+	})
+}
 
 // FinishReleased precedes a new name, which must not overtake the Close of a released handle.
 func (f *File) FinishReleased() {

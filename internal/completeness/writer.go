@@ -76,6 +76,8 @@ type Writer struct {
 	hasFailedWithoutMark bool
 	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
 	hasSeenOtherWriter bool
+	// hasClosed is set by NoteClose, and isCloseDeferred by TryDeferClose.
+	hasClosed, isCloseDeferred bool
 	// isRegistering is from NoteRegistration.
 	isRegistering bool
 	// observer, unless it is nil, has reportedExposure.
@@ -88,7 +90,7 @@ type Writer struct {
 
 func (w *Writer) noteWrite() {
 	w.writeCount++
-	w.isEmptiedAndIdle = false
+	w.isEmptiedAndIdle, w.isCloseDeferred = false, false
 	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isPresumedClosed, w.hasOnlyStores = true, true, true, false, false
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -156,5 +157,58 @@ func TestReopenedLogKeepsOnlyAnAppendOnlySubscription(t *testing.T) {
 		require.Equal(t, meta.AppendOnlySubscription, string(l.readSubscription().Value))
 		time.Sleep(500 * time.Millisecond)
 		require.Zero(t, l.volume.CountKeys(meta.ClassSubscription))
+	})
+}
+
+// deferClose acts as the FLUSH of handle beside another unfinished one.
+func (l *reopenedLog) deferClose(handle *vfs.Handle) {
+	require.True(l.t, handle.MayDeferClose())
+	require.NoError(l.t, handle.FlushDuplicate(l.t.Context(), 0))
+	require.True(l.t, handle.TryDeferClose())
+}
+
+func TestFinishOfALogWaitsForTheReleaseAfterADeferredClose(t *testing.T) {
+	t.Parallel()
+	for name, finish := range map[string]func(*vfs.Handle, context.Context) error{
+		"close": func(h *vfs.Handle, ctx context.Context) error { return h.Flush(ctx, 0) },
+		"fsync": (*vfs.Handle).Sync,
+		"synchronous write": func(h *vfs.Handle, ctx context.Context) error {
+			return h.Write(ctx, 0, []byte("x"), vfs.WriteOptions{IsAppend: true, IsSynchronous: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := newReopenedLog(t)
+				for delay := time.Duration(0); delay < 5*time.Millisecond; delay += 100 * time.Microsecond {
+					var releasing sync.WaitGroup
+					first, second := l.openAndAppend(0), l.openAndAppend(0)
+					l.deferClose(first)
+					require.False(t, second.MayDeferClose())
+					releasing.Go(func() {
+						time.Sleep(delay)
+						first.NoteRelease()
+						first.Close()
+					})
+					require.NoError(t, finish(second, t.Context()))
+					require.Zero(t, l.volume.CountKeys(meta.ClassAppender), "the keys with a release after %v", delay)
+					releasing.Wait()
+					l.closeHandle(second)
+				}
+			})
+		})
+	}
+}
+
+func TestDeferredCloseWithoutAReleaseKeepsTheMark(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newReopenedLog(t)
+		first, second := l.openAndAppend(0), l.openAndAppend(0)
+		l.deferClose(first)
+		l.closeHandle(second)
+		require.Equal(t, 1, l.volume.CountKeys(meta.ClassAppender))
+		require.NoError(t, reportSlowCall(func() { l.closeHandle(l.openAndAppend(0)) }), "only one close may wait for the release")
+		l.closeHandle(first)
+		require.Zero(t, l.volume.CountKeys(meta.ClassAppender))
 	})
 }

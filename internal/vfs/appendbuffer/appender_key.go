@@ -140,6 +140,7 @@ func (a *Appender) RenewInBackground(b *Buffer) {
 // commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again, unless isFenced.
 func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) (isFenced bool) {
 	a.planWithdrawal(b, operation)
+	defer b.isUnregistering.Store(false)
 	_, err := a.config.Transactions.Commit(operation)
 	if err != nil {
 		b.registeredAppender.Store(a)
@@ -150,11 +151,13 @@ func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) (isFenc
 }
 
 // planUnregistration deletes the appender key, unless it stands for appends that operation does not publish, their loss,
-// or an unfinished handle. It requires publishing, and the caller restores registeredAppender if the commit fails.
+// or an unfinished handle. It requires publishing, and the caller restores registeredAppender if the commit fails, and then clears isUnregistering.
 func (a *Appender) planUnregistration(b *Buffer, operation *kv.Operation) (isPlanned bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if isPlanned = len(b.data) == 0 && !b.completeness.NeedsEntry(b.inode.GetRecord(), a.incarnation.ID) && b.registeredAppender.CompareAndSwap(a, nil); isPlanned {
+	if isPlanned = len(b.data) == 0 && !b.completeness.NeedsEntry(b.inode.GetRecord(), a.incarnation.ID) && a.IsRegistered(b); isPlanned {
+		b.isUnregistering.Store(true)
+		b.registeredAppender.Store(nil)
 		operation.Delete(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID))
 	}
 	return isPlanned
@@ -164,7 +167,7 @@ func (a *Appender) planUnregistration(b *Buffer, operation *kv.Operation) (isPla
 func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 	b.syncCount.Add(1)
 	defer b.syncCount.Add(-1)
-	if err := a.Publish(ctx, b); err != nil || b.registeredAppender.Load() != a || b.isPending.Load() {
+	if err := a.Publish(ctx, b); err != nil || !a.MayHaveKey(b) || b.isPending.Load() {
 		return err
 	} else if err := b.publishing.Lock(ctx); err != nil {
 		return err
@@ -189,6 +192,11 @@ func (a *Appender) Register(ctx context.Context, b *Buffer) error {
 
 // IsRegistered reports whether this incarnation has an appender key for the file.
 func (a *Appender) IsRegistered(b *Buffer) bool { return b.registeredAppender.Load() == a }
+
+// MayHaveKey is IsRegistered, but stays true until the deletion of the key has committed.
+func (a *Appender) MayHaveKey(b *Buffer) bool {
+	return a.IsRegistered(b) || b.isUnregistering.Load() || a.IsRegistered(b) // A failed deletion can end between the first two.
+}
 
 // HasAppenderKey is IsRegistered for any incarnation.
 func (b *Buffer) HasAppenderKey() bool { return b.registeredAppender.Load() != nil }

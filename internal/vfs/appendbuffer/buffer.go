@@ -39,6 +39,8 @@ type Buffer struct {
 	isPending atomic.Bool
 	// registeredAppender has an appender key for the file. It is written under publishing.
 	registeredAppender atomic.Pointer[Appender]
+	// isUnregistering means that the deletion of that key is running. It is written under publishing.
+	isUnregistering atomic.Bool
 	// mayDelayAppends means that the key of registeredAppender is active. It is written under publishing, and cleared under mutex too.
 	mayDelayAppends atomic.Bool
 	// isAnnounced means that the meta.ClassUnsavedAppend key exists. It is written under publishing.
@@ -222,6 +224,7 @@ func (a *Appender) commitAppendRecord(b *Buffer, chunks []meta.Chunk) error {
 	if isUnregistered && err != nil {
 		b.registeredAppender.Store(a)
 	}
+	b.isUnregistering.Store(false)
 	if b.gateOpenUntil = 0; err == nil {
 		b.isAnnounced.Store(false)
 		b.gateOpenUntil = a.incarnation.Now() + appendlog.IdleTimeout/2

@@ -73,7 +73,7 @@ func (w *Writer) newSyncTask() *syncTask {
 
 // SyncInBackground is sync, except that the publication continues after ctx has ended.
 func (w *Writer) SyncInBackground(ctx context.Context, n *File, release LockRelease) error {
-	if !n.HasUnpublishedWrites() && !w.config.Appender.IsRegistered(n.appends) {
+	if !n.HasUnpublishedWrites() && !w.config.Appender.MayHaveKey(n.appends) {
 		return nil
 	}
 	task, isPooled := w.idleSyncTasks.Get().(*syncTask)

@@ -1,0 +1,36 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// deferredCloseTimeout ends the wait for the release after a deferred close. The handle then stays unfinished until that, as after any doubt.
+	deferredCloseTimeout      = 250 * time.Millisecond
+	deferredClosePollInterval = 250 * time.Microsecond
+)
+
+// MayDeferClose precedes a flush. See completeness.File.MayDeferClose.
+func (h *Handle) MayDeferClose() bool {
+	return h.inode.completeness.MayDeferClose(&h.writer, h.inode.GetRecord())
+}
+
+// TryDeferClose follows a successful FlushDuplicate. See completeness.File.TryDeferClose.
+func (h *Handle) TryDeferClose() bool { return h.inode.completeness.TryDeferClose(&h.writer) }
+
+// waitForDeferredCloses follows the finish of a handle, and precedes its commit. The kernel sends a release without any lock of the file.
+// It counts polls instead of reading a clock, so that a pause of this node does not end the wait.
+func (n *inode) waitForDeferredCloses(ctx context.Context) error {
+	for pollCount := 0; n.completeness.AwaitsRelease(); pollCount++ {
+		if pollCount >= int(deferredCloseTimeout/deferredClosePollInterval) {
+			n.completeness.EndDeferredCloses()
+			break
+		} else if err := wait.Sleep(ctx, deferredClosePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -88,10 +87,10 @@ func (replica *Replica) sendPacedAppends(link *peerLink) {
 	}
 }
 
-// pacedWriter sends a snapshot at the rate of pacer.
+// pacedWriter sends a snapshot at the pacer's rate. It fails after term, because the receiver would ignore the snapshot, and the next leader's waits for it.
 type pacedWriter struct {
-	ctx        context.Context
-	pacer      *catchup.Pacer
+	replica    *Replica
+	term       uint64
 	connection *peer.Connection
 	// unflushedBytes are in the buffer of connection.
 	unflushedBytes int
@@ -106,7 +105,9 @@ func (writer *pacedWriter) Write(data []byte) (length int, err error) {
 		if writer.unflushedBytes += len(piece); writer.unflushedBytes < snapshotPieceBytes {
 			continue
 		}
-		if err := writer.pacer.WaitToSend(writer.ctx, writer.unflushedBytes); err != nil {
+		if writer.replica.GetStatus().Term != writer.term {
+			return length, ErrNotLeader
+		} else if err := writer.replica.pacer.WaitToSend(writer.replica.ctx, writer.unflushedBytes); err != nil {
 			return length, err
 		} else if err := writer.connection.Flush(); err != nil {
 			return length, err

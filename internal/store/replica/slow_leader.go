@@ -17,10 +17,12 @@ const (
 	maxReportAge = 500 * time.Millisecond
 	// A follower whose log write has lasted maxSuccessorWriteTicks is no successor. Its window has that write only once it has ended.
 	maxSuccessorWriteTicks = 10
+	// stealRatioScale converts a steal ratio to the integer in a message.
+	stealRatioScale = 1000
 )
 
 // successionState decides whether a slow leader hands over, and to whom. Fields that Raft does not use carry the measurements. In a
-// heartbeat, LogTerm has the leader's applied index. In the response, Index, LogTerm and Reject have a slowness.Report.
+// heartbeat, LogTerm has the leader's applied index. In the response, Index, Commit, LogTerm and Reject have a slowness.Report.
 // A replica of 0.6 sends no report, so it is a successor only for a planned stop.
 type successionState struct {
 	meter    slowness.Meter
@@ -42,6 +44,11 @@ func (replica *Replica) runDelayMeter() error {
 		deadline := wait.GetMonotonicTime() + tickInterval
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(tickInterval.Nanoseconds())), nil) // An interrupted sleep gives no sample.
 		now := wait.GetMonotonicTime()
+		endsWindow := now-windowStart >= slowness.WindowLength
+		var times slowness.CPUTimes
+		if endsWindow {
+			times, _ = slowness.ReadCPUTimes() // Without them the steal ratio is 0.
+		}
 		replica.mutex.Lock()
 		if now >= deadline {
 			replica.meter.WakeUps.AddSample(now - deadline)
@@ -53,7 +60,8 @@ func (replica *Replica) runDelayMeter() error {
 			replica.endPacingInterval(now - intervalStart)
 			intervalStart = now
 		}
-		if now-windowStart >= slowness.WindowLength {
+		if endsWindow {
+			replica.meter.CPUTimes = times
 			replica.endWindow(now - windowStart)
 			windowStart = now
 		}
@@ -81,6 +89,7 @@ func (replica *Replica) attachReport(response *raftpb.Message) {
 	if replica.lag.IsCaughtUp() && replica.lag.IsWarm(now) && replica.recovery == "" && replica.logWriteTicks < maxSuccessorWriteTicks {
 		report := replica.selector.BuildReport(now)
 		response.Index, response.LogTerm, response.Reject = new(uint64(report.LocalDelay)), new(uint64(report.RecordedLatency)), &report.IsRecent
+		response.Commit = new(uint64(report.StealRatio * stealRatioScale))
 	}
 }
 
@@ -91,6 +100,7 @@ func (replica *Replica) recordReport(response *raftpb.Message) {
 	}
 	replica.reports[response.GetFrom()] = slowness.Report{
 		LocalDelay: time.Duration(response.GetIndex()), RecordedLatency: time.Duration(response.GetLogTerm()), IsRecent: response.GetReject(),
+		StealRatio: float64(response.GetCommit()) / stealRatioScale,
 	}
 }
 
@@ -130,13 +140,13 @@ func (replica *Replica) TryDemote() (isDemoted bool) {
 		return false
 	}
 	reports := replica.collectReports()
-	successor := replica.selector.TryDemote(reports, wait.GetBootTime())
+	successor := replica.selector.TryDemote(reports, wait.GetBootTime(), replica.getSnapshotAge())
 	if successor == 0 {
 		return false
 	}
 	replica.chosenSuccessor, replica.chosenTerm = successor, replica.hardState.Term
 	window := replica.selector.GetWindow()
-	slog.Warn("this leader commits slowly, and hands over to a faster replica", "latency", window.Latency, "local_delay", window.LocalDelay,
+	slog.Warn("this leader commits slowly, and hands over to a faster replica", "latency", window.Latency, "local_delay", window.LocalDelay, "steal_ratio", window.StealRatio,
 		"successor", replica.hellos[successor].Name, "expected_latency", replica.selector.EstimateLatency(reports[successor]))
 	return true
 }

@@ -43,6 +43,17 @@ func TestSlowLeaderIsDemotedOnlyBesideAFasterVoter(t *testing.T) {
 	require.True(t, replica.isPreferredSuccessor(3))
 }
 
+func TestHeartbeatResponseCarriesTheReport(t *testing.T) {
+	follower, leader := &Replica{id: 2}, &Replica{id: 1}
+	follower.lag.NoteProgress(1, 1, wait.GetBootTime())
+	follower.selector.NoteFollowerWindow(slowness.Window{LocalDelay: time.Millisecond, StealRatio: 0.25})
+	response := &raftpb.Message{From: &follower.id}
+	follower.attachReport(response)
+	leader.recordReport(response)
+	require.Equal(t, slowness.Report{LocalDelay: time.Millisecond, StealRatio: 0.25}, leader.reports[2])
+	require.Zero(t, response.GetRejectHint(), "a leader of 0.6 takes that for a fitness")
+}
+
 func TestReplicaIsNoSuccessorAfterASnapshot(t *testing.T) {
 	replica := &Replica{id: 2, leader: 1}
 	replica.meter.LogWrites.AddSample(time.Millisecond)

@@ -33,6 +33,16 @@ type snapshotState struct {
 	restoredIndex uint64
 	// sentSnapshotIndex is a lower bound of the index of the last snapshot for each peer.
 	sentSnapshotIndex map[uint64]uint64
+	// snapshotStarts has the start of each running transfer, by its receiver.
+	snapshotStarts map[uint64]time.Time
+}
+
+// getSnapshotAge returns the duration of the longest running transfer, or 0. The caller holds mutex.
+func (replica *Replica) getSnapshotAge() (age time.Duration) {
+	for _, start := range replica.snapshotStarts {
+		age = max(age, time.Since(start))
+	}
+	return age
 }
 
 // withTransferDirectory calls use with a new empty directory and removes it afterwards.
@@ -72,11 +82,12 @@ func (replica *Replica) WriteArchive(output io.Writer, begin func(state.Metadata
 func (replica *Replica) startSnapshotTransfer(message *raftpb.Message, address string) {
 	hello := replica.buildHello(peer.PurposeSnapshot, message.GetTo())
 	if replica.sentSnapshotIndex == nil {
-		replica.sentSnapshotIndex = map[uint64]uint64{}
+		replica.sentSnapshotIndex, replica.snapshotStarts = map[uint64]uint64{}, map[uint64]time.Time{}
 	}
-	replica.sentSnapshotIndex[hello.To] = replica.applied.Index
+	start := time.Now()
+	replica.sentSnapshotIndex[hello.To], replica.snapshotStarts[hello.To] = replica.applied.Index, start
 	replica.workers.Go(func() {
-		start, outcome := time.Now(), raft.SnapshotFinish
+		outcome := raft.SnapshotFinish
 		if err := replica.sendSnapshot(message, address, hello); err != nil {
 			outcome = raft.SnapshotFailure
 			slog.Warn("snapshot transfer failed", "address", address, "error", err)
@@ -84,7 +95,12 @@ func (replica *Replica) startSnapshotTransfer(message *raftpb.Message, address s
 		} else {
 			slog.Info("snapshot sent", "address", address, "duration", time.Since(start))
 		}
-		replica.driveRaft(func() { replica.raw.ReportSnapshot(hello.To, outcome) })
+		replica.driveRaft(func() {
+			if replica.snapshotStarts[hello.To].Equal(start) {
+				delete(replica.snapshotStarts, hello.To)
+			}
+			replica.raw.ReportSnapshot(hello.To, outcome)
+		})
 	})
 }
 
@@ -95,7 +111,7 @@ func (replica *Replica) sendSnapshot(message *raftpb.Message, address string, he
 	}
 	defer connection.Close()
 	connection.Timeout = transferTimeout
-	err = replica.WriteArchive(&pacedWriter{ctx: replica.ctx, pacer: &replica.pacer, connection: connection}, func(metadata state.Metadata) error {
+	err = replica.WriteArchive(&pacedWriter{replica: replica, term: message.GetTerm(), connection: connection}, func(metadata state.Metadata) error {
 		if metadata.Term > message.GetTerm() {
 			return ErrNotLeader
 		}

@@ -1,7 +1,7 @@
 // Package slowness decides whether another replica would commit faster than the leader.
 //
-// Every replica measures its local delay, which is the part of a commit that its own machine and disk would cause. The leader
-// also measures its commit latency, and a Selector compares the two. journal/decisions/leader-choice.md has the reasons.
+// Every replica measures its local delay, which is the part of a commit that its own machine and disk would cause, and its steal time.
+// The leader also measures its commit latency, and a Selector compares the two. journal/decisions/leader-choice.md has the reasons.
 //
 // The package has no mutex.
 package slowness
@@ -45,8 +45,9 @@ func (s *Samples) computeResidual(windowLength time.Duration) time.Duration {
 
 // Window has the results of one window.
 type Window struct {
-	// LocalDelay is comparable between the leader and its followers.
+	// LocalDelay and StealRatio are comparable between the leader and its followers. Replicas on one machine have the same StealRatio.
 	LocalDelay time.Duration
+	StealRatio float64
 	// Latency is the mean duration of a commit for a client, and NetworkFloor the part of it that no leader avoids. Only a leader has them.
 	Latency, NetworkFloor time.Duration
 }
@@ -57,7 +58,10 @@ type Meter struct {
 	WakeUps, LogWrites Samples
 	// Commits last from an entry's first request to its apply. RoundTrips are those of heartbeats, and stand for the path to a client.
 	Commits, RoundTrips Samples
+	// CPUTimes are those at the end of the window, if they are known.
+	CPUTimes CPUTimes
 
+	lastCPUTimes     CPUTimes
 	lastLogWriteMean time.Duration
 }
 
@@ -70,10 +74,10 @@ func (m *Meter) EndWindow(windowLength time.Duration, isLeader bool) Window {
 		logWriteMean = lastLogWriteMean
 	}
 	residual := m.WakeUps.computeResidual(windowLength) + m.LogWrites.computeResidual(windowLength)
-	window := Window{LocalDelay: wakeUpCount*m.WakeUps.ComputeMean() + logWriteMean + residual}
+	window := Window{LocalDelay: wakeUpCount*m.WakeUps.ComputeMean() + logWriteMean + residual, StealRatio: m.CPUTimes.computeStealRatio(m.lastCPUTimes, windowLength)}
 	if isLeader {
 		window.Latency, window.NetworkFloor = m.Commits.ComputeMean()+m.RoundTrips.ComputeMean()+residual, 2*m.RoundTrips.minimum
 	}
-	*m = Meter{lastLogWriteMean: lastLogWriteMean}
+	*m = Meter{lastCPUTimes: m.CPUTimes, lastLogWriteMean: lastLogWriteMean}
 	return window
 }

@@ -85,7 +85,7 @@ func TestLeaderHandsOverOnlyForItsOwnDelay(t *testing.T) {
 			var demotedAt time.Duration
 			for now := WindowLength; now < time.Minute && demotedAt == 0; now += WindowLength {
 				reports := map[uint64]Report{2: {LocalDelay: follower.runWindow(now, false).LocalDelay}}
-				if selector.NoteLeaderWindow(leader.runWindow(now, true), reports); selector.TryDemote(reports, now) != 0 {
+				if selector.NoteLeaderWindow(leader.runWindow(now, true), reports); selector.TryDemote(reports, now, 0) != 0 {
 					demotedAt = now
 				}
 			}

@@ -23,6 +23,7 @@ const (
 // Report is what a follower tells the leader. The zero value is that of a replica that must not lead.
 type Report struct {
 	LocalDelay time.Duration
+	StealRatio float64
 	// RecordedLatency is the Window.Latency that caused its last demotion, or 0.
 	RecordedLatency time.Duration
 	// IsRecent means that this demotion was within trialPeriod.
@@ -80,19 +81,22 @@ func (s *Selector) NoteLeaderWindow(window Window, reports map[uint64]Report) {
 }
 
 // EstimateLatency returns the Window.Latency that the sender of report would have had in place of this leader. Whatever the local delay
-// does not explain, such as a queue of requests, would slow that replica too.
+// does not explain, such as a queue of requests, would slow that replica too, except for the share of steal time. That lengthens both the
+// work for a request and the queue before it, so it counts twice.
 func (s *Selector) EstimateLatency(report Report) time.Duration {
 	if s.window.Latency > degradationFactor*s.baselineLatency {
 		report.RecordedLatency = 0
 	} else if report.IsRecent {
 		return max(report.LocalDelay, report.RecordedLatency)
 	}
-	return max(max(s.window.Latency-s.window.LocalDelay, s.window.NetworkFloor)+report.LocalDelay, report.RecordedLatency)
+	stealFactor := (1 + report.StealRatio) / (1 + s.window.StealRatio)
+	remainder := time.Duration(float64(s.window.Latency-s.window.LocalDelay) * stealFactor * stealFactor)
+	return max(max(remainder, s.window.NetworkFloor)+report.LocalDelay, report.RecordedLatency)
 }
 
 // BuildReport returns the zero value before the first window.
 func (s *Selector) BuildReport(now time.Duration) Report {
-	report := Report{LocalDelay: s.window.LocalDelay}
+	report := Report{LocalDelay: s.window.LocalDelay, StealRatio: s.window.StealRatio}
 	if s.wasDemotedWithin(recordLifetime, now) {
 		report.RecordedLatency, report.IsRecent = s.recordedLatency, s.wasDemotedWithin(trialPeriod, now)
 	}
@@ -104,13 +108,14 @@ func (s *Selector) wasDemotedWithin(interval, now time.Duration) bool {
 }
 
 // TryDemote returns the sender of reports that should lead in place of this replica, or 0. Otherwise the caller must transfer the role.
-func (s *Selector) TryDemote(reports map[uint64]Report, now time.Duration) (successor uint64) {
+// lostWork is the age of a snapshot transfer that the successor would have to repeat. Half of it adds to the score limit.
+func (s *Selector) TryDemote(reports map[uint64]Report, now, lostWork time.Duration) (successor uint64) {
 	if !s.wasDemotedWithin(recordLifetime, now) {
 		s.scoreLimit = baseScoreLimit
 	}
 	var lowestLatency time.Duration
 	for id, report := range reports {
-		isFaster := report.LocalDelay != 0 && s.evidence[id].score > s.scoreLimit && IsClearlyWorse(s.window.Latency, s.EstimateLatency(report))
+		isFaster := report.LocalDelay != 0 && s.evidence[id].score > s.scoreLimit+lostWork.Seconds()/2 && IsClearlyWorse(s.window.Latency, s.EstimateLatency(report))
 		// An ignored record still decides between two followers.
 		if latency := max(s.EstimateLatency(report), report.RecordedLatency); isFaster && (successor == 0 || latency < lowestLatency) {
 			successor, lowestLatency = id, latency

@@ -36,7 +36,7 @@ func (cluster *selectorCluster) runWindows(duration time.Duration, measure func(
 			}
 		}
 		cluster.selectors[leader].NoteLeaderWindow(window, reports)
-		if successor := cluster.selectors[leader].TryDemote(reports, cluster.now); successor != 0 {
+		if successor := cluster.selectors[leader].TryDemote(reports, cluster.now, 0); successor != 0 {
 			cluster.leaders = append(cluster.leaders, successor)
 		}
 	}
@@ -117,7 +117,7 @@ func TestScoreLimitGrowsOnlyWhileDemotionsRecur(t *testing.T) {
 	var selector Selector
 	now, reports := time.Hour, map[uint64]Report{2: {LocalDelay: idleDelay}}
 	countWindowsUntilDemotion := func() (windowCount int) {
-		for ; selector.TryDemote(reports, now) == 0; windowCount++ {
+		for ; selector.TryDemote(reports, now, 0) == 0; windowCount++ {
 			now += WindowLength
 			selector.NoteLeaderWindow(buildWindow(time.Minute), reports)
 		}

@@ -68,7 +68,7 @@ func (l *Log) waitForSelectedAppenders(ctx context.Context, number uint64, isSta
 			}
 		}
 		if len(unrequested) > 0 { // ctx cannot interrupt a commit. After a failure, the maintenance passes renew the keys.
-			go func() { _ = l.config.Locks.RequestRenewals(l.incarnation.Lifetime, number, unrequested) }()
+			go func() { _ = l.config.RequestRenewals(l.incarnation.Lifetime, number, unrequested) }()
 		}
 		if !isWaiting {
 			return nil

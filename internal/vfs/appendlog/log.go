@@ -9,11 +9,11 @@
 package appendlog
 
 import (
+	"context"
 	"errors"
 	"sync"
 
 	"github.com/leasefs/leasefs/internal/alloc"
-	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -31,7 +31,8 @@ type Config struct {
 	Storage      *writeback.Storage
 	Horizon      *alloc.Horizon
 	Quotas       *quota.Tracker
-	Locks        *lock.Manager
+	// RequestRenewals asks each of appenders to renew its meta.ClassAppender key of inode now.
+	RequestRenewals func(ctx context.Context, inode uint64, appenders []uint64) error
 }
 
 // Log serves one incarnation. It is safe for concurrent use.

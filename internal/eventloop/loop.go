@@ -67,7 +67,7 @@ func (id ID) getLoop() (*loop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	l := &loop{descriptor: descriptor}
+	l := &loop{descriptor: descriptor, usage: usageMeter{watchRunDelay: watchRunDelay}}
 	l.sources.Store(new([]*Source))
 	if id != Main {
 		loops.started[id] = l

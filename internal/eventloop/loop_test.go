@@ -43,6 +43,7 @@ func TestProcessorsFollowReservations(t *testing.T) {
 }
 
 func TestProcessorsFollowTheLoad(t *testing.T) {
+	raisePriority(t)
 	AdaptProcessors()
 	waitForProcessors(t, true)
 	source := watchReadyDescriptor(t, func(*Source) {

@@ -8,17 +8,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
+// All processors are too many if they use less than minWorkTime in reviewPeriod. That exceeds one core, because their wake-ups add a quarter or
+// more to the work. Those can also keep them above it, so the process tries one again after maxReviewCount periods below retryCores.
 const (
-	// One processor is too few if it is busy for busyPercent of busyPeriod.
-	busyPeriod  = 20 * time.Millisecond
-	busyPercent = 80
-	// All processors are too many if they use less than one core during reviewPeriod. Their own overhead can keep them
-	// above that, so the process also tries one again after maxReviewCount periods below retryCores.
 	reviewPeriod   = 100 * time.Millisecond
+	minWorkTime    = reviewPeriod * 5 / 4
 	maxReviewCount = 20
 	retryCores     = 3
 )
@@ -75,7 +71,7 @@ func returnIdleProcessors() {
 		start := getWorkTime()
 		time.Sleep(reviewPeriod)
 		used := getWorkTime() - start
-		if (used < reviewPeriod || (reviewCount >= maxReviewCount && used < retryCores*reviewPeriod)) && tryUseOneProcessor() {
+		if (used < minWorkTime || (reviewCount >= maxReviewCount && used < retryCores*reviewPeriod)) && tryUseOneProcessor() {
 			return
 		}
 	}
@@ -97,31 +93,4 @@ func getWorkTime() time.Duration {
 	var used unix.Timespec
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 	return time.Duration(used.Nano() - spinTime.Load())
-}
-
-// usageMeter detects that one processor is too few. It belongs to the loop.
-type usageMeter struct {
-	periodStart, waitTime time.Duration
-	// workTimeAtStart is 0 unless the previous period was busy.
-	workTimeAtStart time.Duration
-}
-
-// addWait counts the time since start as idle. A period without much of that may also have been spent waiting for a
-// core, so the CPU time of the next one decides.
-func (m *usageMeter) addWait(start time.Duration) {
-	now := wait.GetMonotonicTime()
-	period := now - m.periodStart
-	if m.waitTime += now - start; period < busyPeriod/2 {
-		return
-	}
-	threshold, workTime := period*busyPercent/100, time.Duration(0)
-	if period-m.waitTime > threshold && hasOneProcessor.Load() {
-		if workTime = getWorkTime(); m.workTimeAtStart != 0 && workTime-m.workTimeAtStart > threshold {
-			go func() {
-				ReserveProcessors()
-				ReleaseProcessors()
-			}()
-		}
-	}
-	*m = usageMeter{periodStart: now, workTimeAtStart: workTime}
 }

@@ -235,6 +235,7 @@ func (d *Device) readRequest(uint32) {
 	}
 	r := Request(d.buffer[:length])
 	r.resolveCaller()
+	eventloop.AddTransferBytes(r.getTransferBytes())
 	if d.detector.noteRequest(r, readStart); d.shouldDefer != nil && d.shouldDefer(r) {
 		d.addDeferred(r)
 	} else {

@@ -85,6 +85,10 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 				defer startBusyParent(path, sibling)()
 			}
 			time.Sleep(time.Second) // The kernel's timeouts grow with the age of the lock.
+			for range 20 {          // Only a name in repeated use is cached.
+				require.NoError(t, resolvePath(cachedPath))
+				time.Sleep(5 * time.Millisecond)
+			}
 			oldState, err := readDirectoryState(cachedPath)
 			require.NoError(t, err)
 			if testCase.isRenamedFirst {

@@ -14,8 +14,10 @@ import (
 
 const (
 	minRefreshInterval = time.Millisecond
-	// A refresh costs about three requests, so it needs a miss within 1/minHitCount of its timeout after the last one or the expiry.
-	minHitCount = 6
+	// A refresh, with its child process, costs about as much as minHitCount requests. So it needs missesBeforeRefresh misses in a row, each
+	// within 1/minHitCount of its timeout after the last one or the expiry. One such miss is often chance.
+	minHitCount         = 6
+	missesBeforeRefresh = 3
 	// The requests of a serial caller are several times cheaper than the walker's, which also delay them.
 	serialMissesBeforeRefresh = 64
 
@@ -45,8 +47,10 @@ func (r *refreshState) planRefresh(now, timeout time.Duration, isSerial bool) (i
 	if now < r.nextAttemptAt {
 		return false, 0
 	}
-	isRare := now > r.usedUntil+timeout/minHitCount
-	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isSerial && r.missCount < serialMissesBeforeRefresh) {
+	if r.missCount++; now > r.usedUntil+timeout/minHitCount {
+		r.missCount = 0
+	}
+	if r.usedUntil = now; r.missCount < missesBeforeRefresh || (isSerial && r.missCount < serialMissesBeforeRefresh) {
 		return false, 0
 	}
 	r.usedUntil += timeout

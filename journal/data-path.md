@@ -316,3 +316,16 @@ The fill stays for its 14 to 30% at saturation, and for file systems on which th
 
 The first version searched for the first hole inside each claim. On tmpfs `SEEK_HOLE` visits every page under the inode lock, and
 48 streams wrote 85 MB/s. The search now runs only in the filler, and not on tmpfs: 1,450 to 3,530 MB/s on a disturbed host.
+
+## What the local disk costs `bench publish`
+
+Six saturated mounts on four shared cores, with a preallocated file on ext4. The disk path had about 5% of the CPU time: `io_submit` 2.2%, the kernel's workers 1%, checksums 0.8% and the rest copies. Allocation and
+freeing had under 0.5%. All nodes then switched among three variants at random every 0.45 s, in three runs:
+
+| Variant | Files/s | Wait for a file's write, ms |
+|---|---|---|
+| Unchanged | 682; 860; 705 | 2.8; 1.9; 3.1 |
+| Without `O_DSYNC`, which is incorrect and bounds any gain from syncing less | 826; 842; 652 | 1.5; 1.1; 1.9 |
+| Without groups | 745; 861; 677 | 2.4; 1.9; 2.7 |
+
+Neither changes the rate beyond the noise, and a writer's p50 was 36 to 44 ms, so nothing was changed. 48 mounts on 32 cores were not measured, and may contend more for the file's inode.

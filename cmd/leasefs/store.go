@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/internal/store"
+	"github.com/leasefs/leasefs/internal/store/hugepage"
 )
 
 func init() { registerCommand(newStoreCommand) }
@@ -103,7 +104,9 @@ func newStoreServeCommand() *cobra.Command {
 		}
 		defer stopMonitoring()
 		defer runtime.KeepAlive(tuneStoreRuntime(cacheBytes + historyBytes + retainedLogBytes))
-		return store.Serve(handleDaemonSignals(command.Context()), config)
+		ctx := handleDaemonSignals(command.Context())
+		go hugepage.CollapseHeap(ctx)
+		return store.Serve(ctx, config)
 	}
 	return command
 }

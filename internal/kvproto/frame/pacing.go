@@ -26,6 +26,9 @@ const (
 	roundTripGain, shortRoundTrip = 6, time.Millisecond
 	// Below minPacedRate packets a second a delay has another cause, and the interval moves toward 0.
 	minPacedRate = 8000
+	// A leader that waits for a core reads several packets of a connection at once. A paced packet rarely has more than
+	// requestsPerPacket requests, so a read with more counts as several packets.
+	requestsPerPacket = 3
 	// These are the inverse weights of a sample in the average round trip, and in a rise of the minimum.
 	averageSmoothing, minimumSmoothing = 8, 256
 )
@@ -57,6 +60,11 @@ func decodeSendInterval(code byte) time.Duration {
 
 // GetInterval returns 0 while clients may send at once.
 func (p *Pacing) GetInterval() time.Duration { return time.Duration(p.interval.Load()) }
+
+// noteInput follows one read from a connection, which has completed requestCount requests.
+func (p *Pacing) noteInput(requestCount int) {
+	p.packetCount.Add(int64(max((requestCount+requestsPerPacket-1)/requestsPerPacket, 1)))
+}
 
 // NoteThrottledWrite raises the interval, because a write waits for the limit on the rate of transactions.
 func (p *Pacing) NoteThrottledWrite() { p.hasThrottledWrite.Store(true) }

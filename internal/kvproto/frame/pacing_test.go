@@ -35,6 +35,22 @@ func TestPacingFollowsTheQueueingDelayOfABusyLeader(t *testing.T) {
 	}
 }
 
+// The leader reads each of 48 connections only every 10 ms, which is less often than minPacedRate.
+func TestPacingLastsWhileTheLeaderWaitsForACore(t *testing.T) {
+	const tick, readsPerTick = 20 * time.Millisecond, 2 * 48
+	for requestsPerRead, expectedInterval := range map[int]time.Duration{0: 0, requestsPerPacket: 0, 7: MaxLooseInterval} {
+		var pacing Pacing
+		pacing.NoteRoundTrip(2*time.Millisecond, tick)
+		for now := 2 * tick; now < 5*time.Second; now += tick {
+			for range readsPerTick {
+				pacing.noteInput(requestsPerRead)
+			}
+			pacing.NoteRoundTrip(9*time.Millisecond, now)
+		}
+		assert.Equal(t, expectedInterval, pacing.GetInterval(), "%d requests in each read", requestsPerRead)
+	}
+}
+
 func TestPacingLastsWhileWritesAreThrottled(t *testing.T) {
 	var pacing Pacing
 	for index, expectedUnits := range []int{1, 2, 1, 0, 0} {

@@ -68,8 +68,9 @@ type serverConnection struct {
 	unansweredCount atomic.Int32
 	isHolding       atomic.Bool
 
-	// receiveMutex guards decoder and calls. It precedes handlerMutex.
+	// receiveMutex guards the next three fields. It precedes handlerMutex. requestCount is that of the running Receive.
 	receiveMutex sync.Mutex
+	requestCount int
 	decoder      Decoder
 	calls        [MaxCalls]Call
 
@@ -117,11 +118,13 @@ func (c *serverConnection) Receive(input []byte) (int, error) {
 	if err := c.ctx.Err(); err != nil {
 		return 0, err
 	}
-	if !c.isLoopback {
-		c.server.Pacing.packetCount.Add(1)
-	}
 	defer c.flushResponses()
-	return c.decoder.Decode(input)
+	c.requestCount = 0
+	consumed, err := c.decoder.Decode(input)
+	if !c.isLoopback {
+		c.server.Pacing.noteInput(c.requestCount)
+	}
+	return consumed, err
 }
 
 // flushResponses lets the responses to the requests of one strict interval share a packet.
@@ -144,6 +147,7 @@ func (c *serverConnection) startCall(callID uint8, request Message) error {
 	if call.isActive.Swap(true) {
 		return fmt.Errorf("call id %d is still in use", callID)
 	}
+	c.requestCount++
 	c.unansweredCount.Add(1)
 	err := request.getError()
 	if length := len(request.Payload); length <= MaxPayloadBytes {

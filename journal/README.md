@@ -38,6 +38,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The head of the queue publishes the writes behind it](decisions/combined-writes.md)
 - [Large reads beside publishing, and slow disk servers](decisions/slow-stripes.md)
 - [A commit on a network](decisions/network-commit.md)
+- [The store's side of the peak](decisions/store-side-of-the-peak.md)
 - [Kernels before Linux 6.6](decisions/old-kernels.md)
 - [A fence for Ceph RBD](decisions/rbd-fence.md)
 - [One process for each test](decisions/one-process-for-each-test.md)

@@ -40,6 +40,8 @@
 // directory follows the busiest of the last 16 checkpoint intervals, with at most 384 MiB of spare segments. Each log write takes at
 // least 4 KiB. journal/soak.md has both sizes over a soak.
 //
+// Unless the host disables transparent huge pages, package hugepage moves the nearly resident parts of the heap into them.
+//
 // # Disk
 //
 // A checkpoint starts after --checkpoint-interval, 192 MiB of log or 16,384 entries, and a restart replays the log since then. For a

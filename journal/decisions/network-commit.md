@@ -107,4 +107,4 @@ So part of their cost is in the network or the hosts, where no order of replies 
 | Send the next entry while the leader still writes the last one, five times in a round trip (commit 05c54094) | With log writes of 2.1 ms on all replicas, the entry's wait fell from 1.77 to 0.93 ms and replication rose from 6.80 to 7.40: a write took 8.17 and 8.27, with 1.8 times the entries. Two more pairs were disturbed. It could gain only where the leader's disk is the slowest |
 | Concurrent log writes on a follower | Not built. Two synced writes to these disks take 1.6 times as long as one, and recovery could no longer tell a torn write from damage |
 | No wait for any commit under a directory's lock | Not built. [With one waiter in place of two](../pacing.md#the-network-has-a-knee) it cost 17% more commits and gained nothing |
-| A follower confirms the commit to the node, which saves one of four hops | Not built. The leader would have to hold every read until it has applied all that a client may know, and nodes compare revisions across clients. It is the only large gain left in the protocol: at most half a round trip |
+| A follower confirms the commit to the node, which saves one of four hops | Not built. The leader would have to hold every read until it has applied all that a client may know, and nodes compare revisions across clients. It is the only large gain left in the protocol: at most half a round trip, and [4% on a slow host](store-side-of-the-peak.md#a-follower-that-confirms-the-commit) |

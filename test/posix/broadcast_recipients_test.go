@@ -1,9 +1,12 @@
 package posix
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +97,37 @@ func TestFirstRenameOfADirectoryReadsNoBroadcastKeys(t *testing.T) {
 		}
 	}
 	require.Less(t, readCounts[0], readCounts[1]-directoryCount/2)
+}
+
+// Each directory has a random creator, holder and renamer, and other nodes list its parent or read it afterwards.
+func TestKernelsFollowNewDirectoriesOfRandomNodes(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	const workerCount, directoryCount = 6, 40
+	mounts := harness.StartCluster(t, harness.Options{Nodes: 4, Replicas: 3, Store: "builtin"}).ListMounts()
+	testfs.RunConcurrently(t, workerCount, func(worker int) error {
+		source := rand.New(rand.NewPCG(1, uint64(worker)))
+		drawParent := func() string { return fmt.Sprint(mounts[source.IntN(len(mounts))], "/", worker) }
+		for index := range directoryCount {
+			oldName, newName := fmt.Sprint("/", index, ".tmp"), fmt.Sprint("/done/", index)
+			holder, renamer := drawParent(), drawParent()
+			if err := errors.Join(os.MkdirAll(drawParent()+"/done", 0o755), unix.Mkdir(drawParent()+oldName, 0o755)); err != nil {
+				return err
+			}
+			_, listErr := os.ReadDir(drawParent())
+			readKernelCopy := holdDirectory(t, holder+oldName)
+			if err := errors.Join(listErr, unix.Chown(drawParent()+oldName, -1, 1001), unix.Rename(renamer+oldName, renamer+newName)); err != nil {
+				return err
+			} else if actual, expected := readKernelCopy(), holder+newName+" 1001"; actual != expected {
+				return fmt.Errorf("the kernel has path and group %q, expected %q", actual, expected)
+			}
+			readKernelCopy = holdDirectory(t, drawParent()+newName)
+			if err := unix.Chown(renamer+newName, -1, 1002); err != nil {
+				return err
+			} else if actual := readKernelCopy(); !strings.HasSuffix(actual, newName+" 1002") {
+				return fmt.Errorf("the kernel of a later holder has path and group %q, expected group 1002", actual)
+			}
+		}
+		return nil
+	})
 }

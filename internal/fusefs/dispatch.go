@@ -90,7 +90,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	}
 	switch header := getArguments[fuse.InHeader](e); header.Opcode {
 	case transport.OpLookup:
-		return o.lookUpWithCurrentOwner(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
+		return o.lookUpWithCurrentName(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpGetAttributes:
 		defer o.moveLog.noteNoDentry(header.Pid)
 		if err := o.waitBeforeGetAttributes(interruption(cancel), header.Pid); err != nil {

@@ -109,7 +109,9 @@ func (l *lastLookups) followsOtherFile(thread uint32, entry nodeid.Entry) bool {
 // Between its lookups and its own request, such a call checks the permissions of its directories.
 func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 	switch header.Opcode {
-	case transport.OpLookup, transport.OpUnlink, transport.OpRename, transport.OpRename2:
+	case transport.OpLookup:
+		l.noteDirectory(header.Pid, 0)
+	case transport.OpUnlink, transport.OpRename, transport.OpRename2:
 	case transport.OpGetAttributes, transport.OpGetXattr:
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -32,6 +32,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
+	pauseProgramLookup(hook.AfterLookupRead, header)
 	o.retries.NoteLookup(header.Pid, vfs.Name(entry), err == nil)
 	// The kernel completes a rename without a request if both names lead to one file. The refusal of a directory would detach the mounts below it.
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {

@@ -42,12 +42,12 @@ type operations struct {
 	failedMoves      failedMoves
 	reportedSizes    reportedSizes
 	descriptorProbes descriptorProbes
-	// ownerBroadcastCount counts the calls of MayHaveOldOwner.
-	ownerBroadcastCount atomic.Uint64
-	followers           runningFollowers
-	renamePause         renamePause
-	moveLog             moveLog
-	dentryRepairs       dentryRepairs
+	// ownerBroadcastCount counts the calls of MayHaveOldOwner, and renameBroadcastCount those of FollowRename.
+	ownerBroadcastCount, renameBroadcastCount atomic.Uint64
+	followers                                 runningFollowers
+	renamePause                               renamePause
+	moveLog                                   moveLog
+	dentryRepairs                             dentryRepairs
 	// unreachableNodes has the node ids of the directories whose dentries have recently failed to move.
 	unreachableNodes sparse.Map[uint64, *uint64]
 	// isDeniedHandles means that this process may not open a file handle.

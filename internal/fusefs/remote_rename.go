@@ -69,6 +69,8 @@ const maxFailedMoveCount = 8
 func (s *Server) FollowRename(ctx context.Context, directory uint64) error {
 	if err := waitForChannel(ctx, s.ready); err != nil { // The node is a member before it has a connection.
 		return err
+	} else if err := s.waitForFirstLookups(ctx, directory); err != nil {
+		return err
 	}
 	for _, node := range append(s.directories.ListAliases(directory), directory) {
 		s.operations.unreachableNodes.Remove(node, s.operations.unreachableNodes.Get(node))

@@ -39,6 +39,8 @@ const (
 	AfterSuccessorJoin    Name = "after-successor-join"
 	AfterHandoverCommit   Name = "after-handover-commit"
 	BeforeBroadcastUpdate Name = "before-broadcast-update"
+	AfterLookupRead       Name = "after-lookup-read"
+	BeforeLookupReply     Name = "before-lookup-reply"
 	BeforeStripeLabels    Name = "before-stripe-labels"
 	BeforeInodeLockProbe  Name = "before-inode-lock-probe"
 )

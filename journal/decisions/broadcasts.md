@@ -20,7 +20,7 @@ Only the last was built for this decision. [Notifying the openers](../uncovered-
 | Invalidate the inode | `setattr_prepare` reads `i_uid` whether or not it is valid |
 | Pin the inode if the caller of a LOOKUP has `O_PATH` | It inspects the caller of every lookup, and misses `open_tree`, file handles, `/proc/self/fd`, watches and mounts |
 | A key for each inode that a kernel has | A commit for each lookup of the main job |
-| **Notify every member** | Chosen. Lookups, opens, and renames of files pay nothing, and an open no longer needs a lease or pin for its owner |
+| **Notify every member** | Chosen, and since [narrowed](#fewer-recipients). Lookups, opens, and renames of files pay nothing, and an open no longer needs a lease or pin for its owner |
 
 The change's commit has a key that the sender deletes after the last acknowledgement. The coordinator adopts the key of a revoked sender.
 A recipient whose kernel lacks the inode acknowledges without a read. A node that has lost its lease updates every inode in its kernel when it has joined again.
@@ -115,14 +115,57 @@ Such a call also waits for any dead member, until its lease of 5 s has expired. 
 
 ## Fewer recipients
 
-A broadcast does not suit 500 nodes that rename thousands of task directories a second, or root's `tar -x`. None of these is built.
+On 48 machines, `mkdir tmp; write; mv tmp done` reached 387 a second against 4,236 for a file, and fenced any paused node (L304). So the store's leader now records, for each inode created in its term,
+which members have read or written one of its entries (package `readers`). The change's commit gets that list in its reply. If it has only the sender, the call returns at once.
 
 | Option | Verdict |
 |---|---|
 | Drop a dentry a second after its lookup, and subscribe if no FORGET follows | Unsafe for a directory in use: `INVAL_ENTRY` breaks `getcwd` and detaches mounts. With `EXPIRE_ONLY` no FORGET follows, and `PRUNE` needs protocol 7.45 |
 | The leader's report of former lease holders | It forgets a lease at its holder's horizon, and never sees a lookup under a children lock |
-| A flag in a new directory or file, which its rename or close clears. Another node's lookup first commits a note to the creator | Exact. It changes the format, and adds two commits for each task directory that is read under its first name |
-| The leader hashes each recorded read and children lock into generations of holder groups. An inode that is older than those, or than the term, is broadcast | Exact, and needs no commit, so it is the one to try. It adds a cache miss to each read, and etcd keeps the broadcast |
+| A flag in a new directory or file, which its rename or close clears. Another node's lookup first commits a note | Not built. It also works on etcd, but changes the format. A `chgrp` after the close would need the flag to stay, and then each lookup of the main job commits |
+| A hash table of holder groups, in generations | Not built. A false positive fences a paused node by chance, and a minute of the main job fills a fifth of 4 million slots |
+| **An exact slot for each new inode** | Chosen. A creator's numbers are consecutive, so 256 slots share a page. 64 MiB hold 4 million inodes, or 4.6 minutes at 15,000 a second |
+
+### Why it is exact
+
+| A kernel gets the inode through | Why its node is a recipient |
+|---|---|
+| Its creation | The creator is in every report |
+| A lookup, a prefetch, a read-ahead, any hard link | The node has read an entry. Every read counts by default, also that of a 0.6 node, which names its member too |
+| A lookup that a lock or lease answers | The node knows a name only from such a read, or from its own write of the entry. So writes count too: a background task edits inodes by number |
+| A listing | It gives no inode, because there is no READDIRPLUS. Only a listing whose records are not remembered is untracked |
+| A file handle, `..`, `/proc` | Without `FUSE_EXPORT_SUPPORT`, these reach only inodes that the kernel has. The path to a moved directory is looked up by name |
+| A read that overlaps the change | The report follows the apply. A read that records its member after a report that it may precede is executed again |
+| A rejoin or reload | If a reader has no lease any more, each later incarnation is a recipient. The members are listed again after each delivery, because a predecessor can leave without an acknowledgement |
+| Another leader | A report needs the creation in the same term. A repeated commit, whose comparisons fail, introduces nothing |
+| A former leader's read, which has stalled after its confirmation | It can see the next term's inodes, so it is discarded if the term has changed. A 0.6 replica does not do that, so nothing is tracked until all have a later version |
+
+Everything else has no report, and reaches all members as before: etcd, a lost reply, an adopted key, an evicted page, a fourth reader, and a client without a member, such as `fsck`.
+The sender's own key is still part of the commit, because the report arrives after it. L400 is what remains. A silent reader could be skipped instead of fenced in `lock.Manager.Broadcast`, whichever list it has.
+
+The first draft repeated a read only if it had itself added its member. That misses a slow read whose member a later one has added. It also counted only reads, and took the term's own leader for the only server of reads.
+
+The history test makes targeted broadcasts (12 of 36 in one run of 25 s), but its checker passes without their delivery, because each of its reads looks the path up.
+The simulation's `watchBroadcasts` and `TestKernelsFollowNewDirectoriesOfRandomNodes` check the delivery.
+
+### The rest of the idiom
+
+Store requests of one caller for each directory, with one other node:
+
+| Version | Transactions | Reads |
+|---|---|---|
+| Before | 6.1 | 4.3 |
+| Recipients from the leader | 5.0 | 2.1 |
+| A first rename does not scan for an earlier broadcast | 5.0 | 1.1 |
+| The key of a broadcast without a recipient is deleted by the next commit | 4.05 | 1.1 to 1.2 |
+
+A move to another parent made three more serial reads under the kernel's rename lock, and conflicted with every other such move in the cluster. Its first attempt now requires the remembered ancestors instead, and needs none.
+The remaining read is the tree's check for unfinished outputs. Another node can open a file in the tree without any change of the directory, so no lease replaces it. The two reads in `/proc` are 3% of the node's CPU time, and stay.
+
+A full broadcast had a limit of its own: each acknowledgement held one of the 16 slots for notifications until its commit returned. At the 22 ms of that run, this allows about 700 a second in the whole cluster.
+The commit now follows the release of the slot. In simulated time, 512 concurrent broadcasts to a node 10 ms away take 48 ms instead of 489.
+
+Not built: one cumulative acknowledgement for each node, which a single stalled move would block, and a longer life for the slots of directories.
 
 ## What no server can close
 

@@ -43,6 +43,8 @@ type directoryNode struct {
 	isUnhashed bool
 	// boundAt is the monotonic time of the last lookup or rename that has led to entry.
 	boundAt time.Duration
+	// addedAt is the monotonic time of the lookup that has got this node id first.
+	addedAt time.Duration
 	// version changes with each rename or lookup that may move the dentry. No other node has had it, not even one with the same id.
 	version     uint64
 	permissions permissionHistory
@@ -99,7 +101,7 @@ func (d *Directories) addNode(inode uint64, isAlias bool) *directoryNode {
 	if d.byID == nil {
 		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[Entry][]*directoryNode{}, map[uint64][]*directoryNode{}
 	}
-	node := &directoryNode{id: inode, inode: inode}
+	node := &directoryNode{id: inode, inode: inode, addedAt: wait.GetMonotonicTime()}
 	if isAlias {
 		d.aliasCount++
 		node.id = aliasBit | d.aliasCount
@@ -155,6 +157,13 @@ func (d *Directories) GetVersion(id uint64) uint64 {
 		return node.version
 	}
 	return 0
+}
+
+// WasAddedSince reports whether a node id is known, and was not at the monotonic time startTime.
+func (d *Directories) WasAddedSince(id uint64, startTime time.Duration) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.byID[id] != nil && d.byID[id].addedAt >= startTime
 }
 
 // NoteNoDirectory precedes a reply that says that entry is absent or leads to a file, for a lookup that began at startTime.

@@ -21,7 +21,7 @@ func measureCounter(t *testing.T, cluster *harness.Cluster, nodeIndex int, name 
 	readCounter := func() float64 {
 		page, err := monitoring.Fetch(t.Context(), cluster.GetState().Nodes[nodeIndex].MetricsAddress, "/metrics")
 		require.NoError(t, err)
-		value, err := strconv.ParseFloat(regexp.MustCompile(`(?m)^`+name+` (\S+)`).FindStringSubmatch(string(page))[1], 64)
+		value, err := strconv.ParseFloat(regexp.MustCompile(`(?m)^` + name + ` (\S+)`).FindStringSubmatch(string(page))[1], 64)
 		require.NoError(t, err)
 		return value
 	}

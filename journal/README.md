@@ -23,6 +23,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Contention for the last free blocks](decisions/contended-blocks.md)
 - [The cost of recognizing a last close](decisions/cost-of-the-last-close.md) (open)
 - [The CPU time and the stalls that 0.6.0 had added to a small file](decisions/cpu-time-of-a-file.md)
+- [When a node leaves its one processor](decisions/processor-count.md)
 - [A directory after another node has moved or removed it](decisions/directory-after-a-remote-move.md)
 - [Exclusion that the kernel decides alone](decisions/exclusion-that-the-kernel-decides.md)
 - [Format 4, without a rolling upgrade](decisions/format-4.md)

@@ -34,7 +34,7 @@ So each request is still handed to a goroutine. The two switches and the channel
 ## More cores
 
 `GOMAXPROCS` follows the load: all processors after 20 ms at 80% of one, and one again after 100 ms below a core. It uses CPU time, because on
-an overloaded host wall time would widen every node just when that hurts most. A fixed two processors would pay for the second thread's wake-ups at any load.
+an overloaded host wall time would widen every node just when that hurts most. A fixed two processors would pay for the second thread's wake-ups at any load. [processor-count](decisions/processor-count.md) has since replaced this rule.
 
 ## Gains
 

@@ -57,3 +57,39 @@ Nothing was built for them. In one run on tmpfs, commits took this much of each 
 
 No function of the node's user space has more than 0.6%. [Tuning](../tuning.md) has the attempts on caches, huge pages and the scheduler, and [kernel-requests](kernel-requests.md) the reasons for the 29 requests.
 Both versions stall a node for some milliseconds at the first use of each huge page of its buffers, and when ext4 completes a synchronous write inside `io_submit`.
+
+## After 0.6.0
+
+The aim was a third less CPU time for each file, and 1.4 times the rate of 0.6.0 on 48 mounts. A node with cores of its own [saves a third at 400 to 500 files/s](processor-count.md). On 48 mounts both aims are missed.
+
+The fixes between 2a018fa4 and 7b06ac36 cost nothing measurable: 1,887 and 1,652 µs against 1,891 and 1,882, side by side in one cluster. These machines have no instruction counter. Counts at 150 files/s on each of four mounts, in one run:
+
+| For each file | All system calls | `epoll_pwait` | Requests | `pread64` | `nanosleep` |
+|---|---|---|---|---|---|
+| 0.4.0 | 102 | 29 | 26 | 7 | 0.7 |
+| 0.6.0 | 156 | 41 | 32 | 24 | 1.9 |
+| 7b06ac36 | 159 | 42 | 32 | 23 | 3.1 |
+
+A file has 130 to 160 allocations of 19 to 24 KB, a quarter of it two inodes, and 12 context switches at saturation. The growth since 0.4.0 is the permission checks that no timeout may spare, and `/proc`.
+
+| Share of a node at 300 files/s | % |
+|---|---|
+| Replies, nearly all of it the interrupt that wakes the caller | 21 |
+| `/proc`: the scan at a close; the call in GETATTR; the stack and call at a first WRITE | 5; 3; 2.5 |
+| Polls; reads of the device; the store's socket | 7; 6; 7 |
+| Goroutine switches and dispatch | 4.5 |
+| Everything else, with no function above 0.6% | 44 |
+
+Six builds ran side by side on 48 saturated mounts, eight nodes each. The unsafe ones only bound what an exact version could gain.
+
+| Build | µs for each file | Kept |
+|---|---|---|
+| Unchanged | 2,190; 2,239; 2,139 | |
+| A name is refreshed after three close misses, not one | 2,121; 2,191; 2,109 | Yes. A refresh costs an estimated six requests since it runs in a child. There are 0.10 to 0.12 for each file, against 0.15 to 0.19 |
+| The loop parks only after 48 ms without an event, so the runtime's monitor is seldom woken | 2,145; 2,253; 2,142 | No. At 130 files/s it saved 2 to 4 of 22 to 30 switches, but timers are late for longer |
+| Always one processor | 2,141; 2,219; 2,133 | No |
+| Unsafe: no check of the caller at an open, and no stack at a first WRITE | 2,113; 2,137; 2,080 | No. The descriptor's `fdinfo` cannot replace the stack: io_uring can write at the end of a failed `write` |
+| Unsafe: the loop answers the ancestors' GETATTR with a stored reply | 2,120; 2,182; 2,105 | No |
+
+So even without any handler, the ancestors' six requests keep nearly all their cost: it is in the kernel and the wake-ups. Only fewer requests can give a third.
+On paper, a mount without `default_permissions` needs about 20 instead of 29. It would lose the kernel's ACLs, the deferred create and the prefetch, and read each caller's groups from `/proc`.

@@ -155,6 +155,7 @@ func startHeldClose(t *testing.T, script string) (cluster *harness.Cluster, job 
 	testfs.SkipWithoutPrograms(t, "python3")
 	cluster, hookPath := startClusterWithBlockingHook(t, hook.DuringHeldClose)
 	job = startCostlyTableJob(t, cluster.GetMount(0, "output"), script)
+	t.Cleanup(func() { _ = os.Remove(hookPath) }) // The job's cleanup waits for its exit.
 	harness.WaitUntil(t, "the stop of the closer", func() bool {
 		return strings.Contains(testfs.ReadText(t, fmt.Sprintf("/proc/%d/status", job.Process.Pid)), "(tracing stop)")
 	})
@@ -202,10 +203,10 @@ func TestHeldCloseSucceedsAfterASignalAndAStop(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(1, "output"), "header")
 }
 
-// The exit gives the child another parent, before the search has found it.
+// The exit gives the child another parent, before the search has found it. After the sleep, the search does not inspect the new ids.
 func TestKilledHeldCloseLeavesTheOutputOfItsChildUnfinished(t *testing.T) {
 	t.Parallel()
-	cluster, job, resume := startHeldClose(t, `fork_idle_child(); os.close(output)`)
+	cluster, job, resume := startHeldClose(t, `fork_idle_child(); time.sleep(0.5); os.close(output)`)
 	require.NoError(t, job.Process.Kill())
 	harness.WaitUntil(t, "the exit", func() bool {
 		return strings.Contains(testfs.ReadText(t, fmt.Sprintf("/proc/%d/status", job.Process.Pid)), "(zombie)")

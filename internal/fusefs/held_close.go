@@ -15,12 +15,13 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// Where the search for other descriptors would cost more than a commit, the kernel tells whether a close(2) is the last. The node answers the
-// FLUSH early, and holds the thread with ptrace at the end of the call. If the kernel has queued the RELEASE by then, the close is the last.
+// Where the search for other descriptors would cost more than a commit, the kernel tells whether a close(2) or dup2(2) is the last. The node
+// answers the FLUSH early, and holds the thread with ptrace at the end of the call. If the kernel has queued the RELEASE by then, the close is the last.
 // Otherwise the search decides after all, because a mapping or a running call also delays the RELEASE.
 //
 //   - The writes are published before the reply, which inotify reports as the close. Only the finish of the file takes a second commit.
 //   - The reply is EIO, and the tracer replaces it with the result of the flush. So no death of the node lets the close succeed early.
+//     dup2 discards the result of any FLUSH.
 //   - Package vfs sees the flush and then the release, as for any close. The handler of the RELEASE waits, with no lock of the kernel.
 
 // maxHeldCloses limits the tracing threads, and keeps the waiting RELEASE requests below minBackgroundLimit. Further closes share a scan.

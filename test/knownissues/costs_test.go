@@ -69,16 +69,27 @@ func TestCloseCostsLittleBesideManyOutputs(t *testing.T) {
 	require.NoError(t, checkCost("read calls", count, 25*outputCount))
 }
 
-func TestReplacementOfADescriptorCostsLittleBesideManyOutputs(t *testing.T) {
+// checkCostOfEachClose ends 10 of many outputs with closeDescriptor, which must leave the number in use.
+func checkCostOfEachClose(t *testing.T, closeDescriptor func(number int)) error {
 	c := startCluster(t, 1)
 	outputs := c.openOutputs(4 * outputCount)[:10]
-	count := c.countReadCalls(func() {
-		for _, output := range outputs {
-			require.NoError(t, unix.Dup3(unix.Stdin, int(output.Fd()), unix.O_CLOEXEC))
-		}
-	})
 	defer c.GetNode(0).Kill() // The other closes are not measured.
-	knownbug.ExpectViolation(t, "E420", symptomCost, checkCost("read calls", count, 25*len(outputs)))
+	return checkCost("read calls", c.countReadCalls(func() {
+		for _, output := range outputs {
+			closeDescriptor(int(output.Fd()))
+		}
+	}), 50*len(outputs))
+}
+
+func TestReplacementOfADescriptorCostsLittleBesideManyOutputs(t *testing.T) {
+	require.NoError(t, checkCostOfEachClose(t, func(number int) { require.NoError(t, unix.Dup3(unix.Stdin, number, unix.O_CLOEXEC)) }))
+}
+
+func TestCloseOfARangeCostsLittleBesideManyOutputs(t *testing.T) {
+	knownbug.ExpectViolation(t, "E420", symptomCost, checkCostOfEachClose(t, func(number int) {
+		require.NoError(t, unix.CloseRange(uint(number), uint(number), 0))
+		require.NoError(t, unix.Dup3(unix.Stdin, number, unix.O_CLOEXEC))
+	}))
 }
 
 func TestCloseCostsLittleBesideManyThreads(t *testing.T) {

@@ -103,7 +103,7 @@ func (m *recentMap[Key, Value]) clone() map[Key]Value {
 func (t *handleTable[Open]) listByIndex() map[uint64]*Open {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	byIndex := map[uint64]*Open{}
+	byIndex := make(map[uint64]*Open, len(t.open))
 	for index, open := range t.open {
 		if open != nil {
 			byIndex[uint64(index)] = open
@@ -131,14 +131,15 @@ func (s *Server) DuplicateDescriptors() (transport.Descriptors, error) {
 // Export follows Suspend, and ends Serve. Dismiss or Close must follow.
 func (s *Server) Export() *State {
 	o := s.operations
+	files := o.files.listByIndex()
 	state := &State{
 		Connection: s.device.Export(), MountPoint: s.mountPoint, StatePath: s.state.GetFile().Name(), Directories: s.directories.Export(),
-		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{}, HasUnreportedLoss: o.fs.HasUnreportedLoss(),
+		Files: make(map[uint64]FileState, len(files)), Listings: map[uint64]vfs.ListingState{}, HasUnreportedLoss: o.fs.HasUnreportedLoss(),
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
 		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
 		LostUpdates: s.lostUpdates.export(),
 	}
-	for index, file := range o.files.listByIndex() {
+	for index, file := range files {
 		shared, _ := file.state.Read()
 		state.Files[index] = FileState{
 			Handle: file.Export(), Exposure: shared.Exposure, DescriptorHolders: file.descriptors.ListHolders(),
@@ -201,7 +202,7 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 }
 
 func (s *Server) importHandles(state *State) error {
-	o, files, listings := s.operations, map[uint64]*openFile{}, map[uint64]*vfs.Listing{}
+	o, files, listings := s.operations, make(map[uint64]*openFile, len(state.Files)), map[uint64]*vfs.Listing{}
 	for _, index := range slices.Sorted(maps.Keys(state.Files)) {
 		exported := state.Files[index]
 		if err := s.state.ReserveHandle(index); err != nil {

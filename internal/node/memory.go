@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -45,6 +46,7 @@ type heapLimit struct {
 	// mutex is a leaf.
 	mutex          sync.Mutex
 	readCacheBytes int64
+	isSuspended    bool
 }
 
 // startHeapLimit follows the live heap until ctx ends.
@@ -62,9 +64,21 @@ func (l *heapLimit) setReadCacheBytes(byteCount int64) {
 	l.apply()
 }
 
+// setSuspended covers the stall of a reload. Its state is garbage soon, and collecting that at the limit would take most of the stall.
+func (l *heapLimit) setSuspended(isSuspended bool) {
+	l.mutex.Lock()
+	l.isSuspended = isSuspended
+	l.mutex.Unlock()
+	l.apply()
+}
+
 func (l *heapLimit) apply() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isSuspended {
+		debug.SetMemoryLimit(math.MaxInt64)
+		return
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetMemoryLimit(computeHeapLimit(l.memoryLimit, l.readCacheBytes, int64(live[0].Value.Uint64())))

@@ -77,6 +77,8 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 		return current, nil
 	}
 	defer successor.Close()
+	e.heapLimit.setSuspended(true)
+	defer e.heapLimit.setSuspended(false)
 	offer := &handover.Offer{Predecessor: current.fs.GetIncarnation(), MountOptions: e.config.MountOptions, State: current.server.Export()}
 	joinContext, cancel := context.WithTimeout(ctx, successorJoinTimeout)
 	defer cancel()
@@ -170,7 +172,7 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
 			}
 			finish := retired.server.Dismiss()
-			if err := next.activate(ctx, retired.server.HasRaisedSizes()); err != nil {
+			if err := next.activate(ctx, retired.server.HasRaisedSizes(), e.heapLimit); err != nil {
 				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
 			}
 			e.reloader.reportFailure(errors.Join(cause, leaveAfterHandover(leave), finish()))
@@ -196,6 +198,7 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	} else if err := predecessor.Send(ctx, handover.Message{Stage: handover.Prepared, Volume: e.volume.UUID, Version: e.config.Version}); err != nil {
 		return nil, err
 	}
+	e.heapLimit.setSuspended(true)
 	offered, err := predecessor.Receive(ctx, handover.Offered)
 	if err != nil {
 		return nil, err
@@ -222,7 +225,7 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	if err != nil {
 		return nil, errors.Join(err, next.server.Dismiss()(), leaveVolume(next.fs))
 	}
-	if err := next.activate(ctx, committed.HasRaisedSizes); err != nil {
+	if err := next.activate(ctx, committed.HasRaisedSizes, e.heapLimit); err != nil {
 		return nil, err // The exit has the effect of a crash.
 	}
 	go func() {
@@ -250,7 +253,7 @@ func (e *environment) importMount(ctx context.Context, offer *handover.Offer, de
 }
 
 // activate starts to serve an imported mount, and returns nil once its predecessor may leave. The end of ctx does not interrupt it.
-func (m *mount) activate(ctx context.Context, hasRaisedSizes bool) error {
+func (m *mount) activate(ctx context.Context, hasRaisedSizes bool, limit *heapLimit) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), adoptionTimeout)
 	defer cancel()
 	refreshKernel, err := m.server.Activate(ctx, hasRaisedSizes)
@@ -258,6 +261,7 @@ func (m *mount) activate(ctx context.Context, hasRaisedSizes bool) error {
 		slog.Error("cannot take over the locks and open files; they are lost as in a fence", "error", err)
 	}
 	m.startServing()
+	limit.setSuspended(false)
 	result := make(chan error, 1)
 	go func() { result <- refreshKernel(ctx) }()
 	select {

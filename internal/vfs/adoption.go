@@ -1,15 +1,18 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
@@ -71,7 +74,6 @@ func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle 
 	}
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()
-	s.pins.OpenUnprotected(&n.pin)
 	s.registerHandle(h)
 	for _, held := range state.Locks {
 		if n.open.locks.Add(context.Background(), &h.locks, held); !held.IsFlock {
@@ -82,21 +84,25 @@ func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle 
 	return h
 }
 
-// importedHandle has what only AdoptHandles applies, because a maintenance pass would store it.
+// importedHandle has what only AdoptHandles applies, because a maintenance pass would store it. The same holds for the pin.
 type importedHandle struct {
 	handle       *Handle
 	writer       completeness.WriterState
 	isSubscribed bool
 }
 
-// AdoptHandles takes the advisory locks, pins and entries of the imported handles from the predecessor, which must still be a member.
-// If that fails, the session ends as at a fence. The result returns nil once the kernel has the changes that other nodes have made meanwhile.
-// The leave of the predecessor ends their waits for it, and so must not come earlier. The result outlasts sessions, but not fs.
+// AdoptHandles takes the advisory locks and entries of the imported handles from the predecessor, which must still be a member. Its result
+// takes the pins, while those of the predecessor and its read horizon still protect the files. If either fails, the session ends as at a fence.
+//
+// The result returns nil once the kernel has the changes that other nodes have made meanwhile. It leaves the sizes that a watchdog has raised
+// to the maintenance passes, as after any lapse. The leave of the predecessor ends other nodes' waits for it, and so must not come earlier.
+// The result outlasts sessions, but not fs.
 func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(context.Context) error, err error) {
-	s, inodes := fs.session.Load(), map[*inode]bool{}
+	adopter, inodes := fs.session.Load(), make(map[*inode]bool, len(fs.imported))
 	for _, imported := range fs.imported {
 		h := imported.handle
-		h.inode.completeness.SetPredecessor(s.Predecessor, s.ID)
+		adopter.pins.OpenUnprotected(&h.inode.pin)
+		h.inode.completeness.SetPredecessor(adopter.Predecessor, adopter.ID)
 		h.inode.completeness.Import(&h.writer, imported.writer)
 		if imported.isSubscribed {
 			h.subscribe()
@@ -104,40 +110,43 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 		inodes[h.inode] = true
 	}
 	fs.imported = nil
-	for n := range inodes { // A request can release a handle before refreshKernel has run.
-		fs.table.retain(n)
-	}
-	runOnEach := func(task func(*inode) error) error {
-		var group errgroup.Group
-		group.SetLimit(adoptionConcurrency)
-		for n := range inodes {
-			group.Go(func() error {
-				if err := task(n); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
-					return err
-				}
-				return nil
-			})
+	var lockedInodes, unfinishedInodes []*inode
+	for n := range inodes {
+		fs.table.retain(n) // A request can release a handle before refreshKernel has run.
+		if len(listAdvisoryLocks(n)) > 0 {
+			lockedInodes = append(lockedInodes, n)
 		}
-		return group.Wait()
+		if record := n.GetRecord(); record != nil && (completeness.GetEntry(record, adopter.Predecessor) != meta.Finished || n.isCompletenessDue(adopter)) {
+			unfinishedInodes = append(unfinishedInodes, n)
+		} else {
+			n.completeness.SetPredecessor(0, 0)
+		}
 	}
 	// Only an entry can wait for another node, so those come last.
-	err = runOnEach(func(n *inode) error { return cmp.Or(adoptAdvisoryLocks(s, n), s.pins.Pin(ctx, &n.pin)) })
+	err = adoptEach(slices.Values(lockedInodes), func(n *inode) error {
+		return lock.AdoptAdvisoryLocks(adopter.Incarnation, n.GetNumber(), listAdvisoryLocks(n))
+	})
 	if err == nil {
-		err = runOnEach(func(n *inode) error { return adoptEntry(ctx, s, n) })
+		err = adoptEach(slices.Values(unfinishedInodes), func(n *inode) error { return adoptEntry(ctx, adopter, n) })
 	}
 	if err != nil {
-		s.End()
+		adopter.End()
 	}
 	refreshInSession := func(ctx context.Context, s *session) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// The refresh can wait for a call on this node, and that for a node that waits for the predecessor.
 		go s.locks.FollowPredecessorNotifications(ctx, s.serveRecall)
-		return errors.Join(s.subscriptions.ApplyPendingBroadcasts(ctx), runOnEach(func(n *inode) error {
+		err := s.subscriptions.ApplyPendingBroadcasts(ctx)
+		if s == adopter && adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }) != nil {
+			s.End() // The next session pins the open files.
+			return kv.ErrFenced
+		}
+		return errors.Join(err, adoptEach(maps.Keys(inodes), func(n *inode) error {
 			if !n.subscription.HasReader() {
 				return nil
 			}
-			return s.subscriptions.SubscribeAndRefresh(ctx, &n.subscription)
+			return s.subscriptions.SubscribeAndRefresh(ctx, &n.subscription, n.kernel.MayLackChange, s.queues.adoptions)
 		}))
 	}
 	return func(ctx context.Context) error {
@@ -158,8 +167,22 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 	}, err
 }
 
-func adoptAdvisoryLocks(s *session, n *inode) error {
-	var locks meta.AdvisoryLocks
+// adoptEach ignores the errors of inodes that are gone or corrupt.
+func adoptEach(inodes iter.Seq[*inode], adopt func(*inode) error) error {
+	var group errgroup.Group
+	group.SetLimit(adoptionConcurrency)
+	for n := range inodes {
+		group.Go(func() error {
+			if err := adopt(n); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func listAdvisoryLocks(n *inode) (locks meta.AdvisoryLocks) {
 	for _, held := range n.open.appendLockingHandles(nil) {
 		for _, lockedRange := range held.Ranges {
 			locks = lock.AddRange(locks, lockedRange)
@@ -168,18 +191,16 @@ func adoptAdvisoryLocks(s *session, n *inode) error {
 	if n.open.executions.HasLock() {
 		locks = lock.AddRange(locks, meta.NewExecutionLock(false))
 	}
-	return lock.AdoptAdvisoryLocks(s.Incarnation, n.GetNumber(), locks)
+	return locks
 }
 
 func adoptEntry(ctx context.Context, s *session, n *inode) error {
 	defer n.completeness.SetPredecessor(0, 0)
-	if record := n.GetRecord(); record != nil && (completeness.GetEntry(record, s.Predecessor) != meta.Finished || n.isCompletenessDue(s)) {
-		if err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
-			_, err := t.Edit(&n.Inode)
-			return err
-		}); err != nil {
-			return fmt.Errorf("take over the unfinished writers of inode %d: %w", n.GetNumber(), err)
-		}
+	if err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
+		_, err := t.Edit(&n.Inode)
+		return err
+	}); err != nil {
+		return fmt.Errorf("take over the unfinished writers of inode %d: %w", n.GetNumber(), err)
 	}
 	return nil
 }

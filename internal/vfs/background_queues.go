@@ -29,6 +29,8 @@ const (
 type backgroundQueues struct {
 	keys, refreshes, dirtyPageDrops *wait.Queue
 	notifications                   *subscription.Queue
+	// adoptions has the refreshes for which the leave of a predecessor waits.
+	adoptions *wait.Queue
 }
 
 func newBackgroundQueues(incarnation *membership.Incarnation) backgroundQueues {
@@ -39,6 +41,7 @@ func newBackgroundQueues(incarnation *membership.Incarnation) backgroundQueues {
 	return backgroundQueues{
 		keys: newQueue(keyConcurrency, backgroundStallTimeout), refreshes: newQueue(refreshConcurrency, backgroundStallTimeout),
 		dirtyPageDrops: wait.NewQueue(wait.NewLimiter(dirtyPageDropConcurrency, dirtyPageDropStallTimeout), func() {}), // They run only during a lapse.
+		adoptions:      newQueue(refreshConcurrency, backgroundStallTimeout),
 		notifications:  subscription.NewQueue(newQueue(notificationConcurrency, notificationStallTimeout)),
 	}
 }

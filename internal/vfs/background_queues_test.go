@@ -13,7 +13,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -116,7 +115,6 @@ func TestDropsOfDirtyPagesDuringAnOutageAreBounded(t *testing.T) {
 
 func TestReloadServesBeforeItHasPinnedEachOpenFile(t *testing.T) {
 	const fileCount = 100
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		var states []vfs.HandleState
@@ -136,10 +134,75 @@ func TestReloadServesBeforeItHasPinnedEachOpenFile(t *testing.T) {
 		}
 		refreshKernel, err := successor.AdoptHandles(t.Context())
 		require.NoError(t, err)
-		if pinCount := v.CountKeys(meta.ClassPin) - earlierPinCount; pinCount >= fileCount {
-			violation = fmt.Errorf("calls have waited for %d pins", pinCount)
-		}
+		require.Equal(t, earlierPinCount, v.CountKeys(meta.ClassPin))
 		require.NoError(t, refreshKernel(t.Context()))
+		require.Equal(t, earlierPinCount+fileCount, v.CountKeys(meta.ClassPin))
 	})
-	knownbug.ExpectViolation(t, "E161", "calls have waited", violation)
+}
+
+// importOpenFiles returns the successor of a node that had fileCount files open for reading, and its handles before AdoptHandles.
+func importOpenFiles(t *testing.T, v *memvolume.Volume, fileCount int, kernel vfs.Kernel) (successor *vfs.FileSystem, handles []*vfs.Handle) {
+	var states []vfs.HandleState
+	retired := retireNode(t, v, func(fs *vfs.FileSystem) {
+		for index := range fileCount {
+			handle := openFile(t, fs, publishSmallFile(t, fs, fmt.Sprint(index)), vfs.OpenOptions{})
+			handle.GetKernelCopy().NoteForeignRaise()
+			states = append(states, handle.Export())
+		}
+	})
+	successor = startSuccessor(t.Context(), t, v, retired, kernel)
+	for _, state := range states {
+		handles = append(handles, successor.ImportHandle(state, false))
+	}
+	return successor, handles
+}
+
+// A reload that takes over 3 s has the watchdog raise the size of every file. The predecessor must leave within a timeout.
+func TestPredecessorWaitsOnlyForTheRefreshesOfChangedFiles(t *testing.T) {
+	for _, fileCount := range []int{100, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			v, kernel := memvolume.FormatWithAreaBlocks(t, 8, 1024), &slowRefreshKernel{isRefreshed: map[uint64]bool{}}
+			other := startNode(t, v, nil)
+			successor, handles := importOpenFiles(t, v, fileCount, kernel)
+			changedInode, _ := handles[fileCount-1].Identify()
+
+			go func() {
+				_, _ = other.SetAttributes(t.Context(), changedInode, vfs.AttributeChange{Mode: new(uint32(0o600))}) // It waits for the predecessor.
+			}()
+			time.Sleep(time.Second)
+			refreshKernel, err := successor.AdoptHandles(t.Context())
+			require.NoError(t, err)
+			for _, handle := range handles {
+				handle.GetKernelCopy().NoteForeignRaise()
+			}
+			start := time.Now()
+			require.NoError(t, refreshKernel(t.Context()))
+			require.Less(t, time.Since(start), 100*time.Millisecond)
+			kernel.mutex.Lock()
+			isChangeApplied := kernel.isRefreshed[changedInode]
+			kernel.mutex.Unlock()
+			require.True(t, isChangeApplied)
+			time.Sleep(10 * time.Second)
+			kernel.mutex.Lock()
+			defer kernel.mutex.Unlock()
+			require.Len(t, kernel.isRefreshed, fileCount)
+		})
+	}
+}
+
+// The predecessor has had no time for a pin, so its read horizon protects the file until the successor has one.
+func TestFileThatIsUnlinkedBeforeTheSuccessorsPinSurvives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		successor, handles := importOpenFiles(t, v, 1, cachelessKernel{})
+		require.Zero(t, v.CountKeys(meta.ClassPin))
+		refreshKernel, err := successor.AdoptHandles(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, successor.Remove(t.Context(), meta.RootInode, "0", false))
+		time.Sleep(time.Minute)
+		require.NoError(t, refreshKernel(t.Context()))
+		length, err := handles[0].Read(t.Context(), 0, make([]byte, 1))
+		require.NoError(t, err)
+		require.Equal(t, 1, length)
+	})
 }

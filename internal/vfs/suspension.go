@@ -134,7 +134,7 @@ func (h *Handle) Export() HandleState {
 		Inode: n.GetNumber(), Options: h.options, Writer: n.completeness.Export(&h.writer), Record: metacache.ExportRecord(n.GetRecord()),
 		ReportedSize:   h.reportedEnd.GetSize(),
 		HasChangedFile: h.hasChangedFile.Load(), HasReadUnfinishedFile: h.hasReadUnfinishedFile.Load(), ReportsFailure: h.reportsFailure.Load(),
-		IsSubscribed: h.IsSubscribed(), IsLinkable: n.open.isLinkable.Load(), IsKernelStale: n.kernel.MayBeStale() || n.kernel.IsRefreshing(),
+		IsSubscribed: h.IsSubscribed(), IsLinkable: n.open.isLinkable.Load(), IsKernelStale: n.kernel.MayLackChange(),
 		WriterProcesses: h.fs.session.Load().writeOwners.ListWriters(h),
 	}
 	if failure := h.getFailure(); failure != nil {

@@ -22,4 +22,4 @@ Two nodes and three replicas on four cores of a busy machine, one run each unles
 The first two rows precede the change of the collector's limit, which lets garbage take a quarter of the live 340 MiB.
 
 **The reload misses the aim of 2 s and of 512 MiB (E161).** One run spent 1.2 s in the export, 1.6 s in the transfer, 3.3 s in the import, 4.5 s in the pins and 2.2 s in entries and subscriptions.
-The pins could follow the start of service, because the predecessor's last until its leave. That was not built: it leaves 7 s, and needs an argument for a predecessor that dies meanwhile.
+[A later change](0.7-reload-beside-open-files.md) has shortened it.

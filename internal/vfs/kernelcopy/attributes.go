@@ -37,6 +37,8 @@ type File struct {
 	lastParent atomic.Uint64
 	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
 	mayBeStale atomic.Bool
+	// mayBeRaised is the same for NoteForeignRaise.
+	mayBeRaised atomic.Bool
 	// refreshes uses refreshRequestCount as its revision.
 	refreshes           wait.SharedTask
 	refreshRequestCount atomic.Int64
@@ -106,6 +108,7 @@ func (m *Manager) Refresh(ctx context.Context, n *File) error {
 		for attempt := 0; ; attempt++ {
 			requestCount := n.refreshRequestCount.Load()
 			n.mayBeStale.Store(false)
+			n.mayBeRaised.Store(false)
 			isApplied, err := m.tryRefreshKernelCopy(ctx, n, n.subscription.GetOpener(), attempt > 0)
 			if metacache.IsGone(err) || (err == nil && isApplied) {
 				return requestCount, nil
@@ -217,7 +220,7 @@ func (m *Manager) RefreshAfterOpen(ctx context.Context, n *File) error {
 
 // isRefreshDue reports whether the kernel's copy may be out of date for a handle that depends on it now.
 func (n *File) isRefreshDue() bool {
-	return (n.mayBeStale.Load() || n.refreshes.IsRunning()) && !n.subscription.IsRefreshDelegated()
+	return (n.MayBeStale() || n.refreshes.IsRunning()) && !n.subscription.IsRefreshDelegated()
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a
@@ -292,8 +295,13 @@ func (n *File) Initialize(inode *metacache.Inode, subscription *subscription.Fil
 	n.inode, n.subscription, n.content = inode, subscription, content
 }
 
-// MayBeStale reports whether a change of the size or permissions was seen since the last refresh began.
-func (n *File) MayBeStale() bool { return n.mayBeStale.Load() }
+// MayBeStale reports whether a change of the size or permissions, or a foreign raise, was seen since the last refresh began.
+func (n *File) MayBeStale() bool { return n.mayBeStale.Load() || n.mayBeRaised.Load() }
+
+// MayLackChange reports whether a change was seen that no completed refresh has applied. A foreign raise does not count.
+func (n *File) MayLackChange() bool {
+	return n.mayBeStale.Load() || n.refreshes.IsRunning() || n.mayBeStale.Load() // A failed refresh sets the flag again before it ends.
+}
 
 // MarkStale makes a refresh due.
 func (n *File) MarkStale() { n.mayBeStale.Store(true) }

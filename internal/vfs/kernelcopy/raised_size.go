@@ -11,7 +11,7 @@ import (
 func (n *File) NoteForeignRaise() {
 	n.size.foreignRaiseCount.Add(1)
 	n.size.confirmed.Store(0)
-	n.mayBeStale.Store(true)
+	n.mayBeRaised.Store(true)
 }
 
 // UndoForeignRaises returns once the kernel's size is from after the last NoteForeignRaise.

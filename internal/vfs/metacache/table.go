@@ -163,5 +163,5 @@ func (t *Table) EvictAndListBusy() (busy []*Inode) {
 func (t *Table) ListAll() []*Inode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Collect(maps.Values(t.inodes))
+	return slices.AppendSeq(make([]*Inode, 0, len(t.inodes)), maps.Values(t.inodes))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // ApplyPendingBroadcasts follows the import of a retired incarnation's mount. It returns once the kernel has each change whose broadcast
@@ -31,13 +32,14 @@ func (m *Manager) ApplyPendingBroadcasts(ctx context.Context) error {
 	return group.Wait()
 }
 
-// SubscribeAndRefresh is SubscribeForOpen for a file that was opened earlier. It defers nothing, and returns once the kernel is current.
-func (m *Manager) SubscribeAndRefresh(ctx context.Context, n *File) error {
-	if err := m.subscribe(ctx, n); err != nil || !m.files.MayBeStale(n.inode) {
+// SubscribeAndRefresh is SubscribeForOpen for a file that was opened earlier. It defers nothing. If mayLackChange then reports true, it
+// refreshes the kernel through queue, and returns once that is current.
+func (m *Manager) SubscribeAndRefresh(ctx context.Context, n *File, mayLackChange func() bool, queue *wait.Queue) error {
+	if err := m.subscribe(ctx, n); err != nil || !mayLackChange() {
 		return err
 	}
 	result := make(chan error, 1)
-	m.config.Cache.RunInQueue(m.config.Refreshes, n.inode, new(atomic.Bool), func() { result <- m.subscribeAndRefresh(ctx, n) })
+	m.config.Cache.RunInQueue(queue, n.inode, new(atomic.Bool), func() { result <- m.files.RefreshKernelCopy(ctx, n.inode) })
 	select {
 	case err := <-result:
 		return err

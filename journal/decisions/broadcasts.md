@@ -165,6 +165,25 @@ The remaining read is the tree's check for unfinished outputs. Another node can 
 A full broadcast had a limit of its own: each acknowledgement held one of the 16 slots for notifications until its commit returned. At the 22 ms of that run, this allows about 700 a second in the whole cluster.
 The commit now follows the release of the slot. In simulated time, 512 concurrent broadcasts to a node 10 ms away take 48 ms instead of 489.
 
+### Rates
+
+On 48 machines, beside 5,000 files a second, one run made 3,583 directories a second, and the main job's writer p99 was 151 ms. It had been 387 and 4,719 ms.
+
+With 48 mounts on 32 quiet cores and 96 processes, in three alternating runs of 4 s each. Steal time was 17, 1.3 and 0.5 s for 0.5.0, and 6.5, 0.6 and 0.4 s for this version.
+
+| Publications a second | 0.5.0, which notifies nobody | This version |
+|---|---|---|
+| Rename a file | 5,830; 8,105; 8,813 | 7,288; 7,852; 8,016 |
+| Rename a directory | 4,907; 5,888; 6,473 | 5,128; 5,506; 5,753 |
+| Write, then `chgrp` | 7,327; 9,589; 10,528 | 7,530; 8,344; 8,700 |
+| Move a directory to another parent | 3,562; 4,376; 4,710 | 4,707; 5,445; 5,440 |
+| Another node reads the result | 3,550; 4,828; 5,160 | 3,729; 4,318; 3,957 |
+| Another node has looked the first name up | 4,770; 5,417; 6,052 | 1,687; 1,972; 1,932 |
+| Five have, so all 48 are notified | 2,917; 3,553; 3,830 | 581; 652; 666 |
+
+So the medians are 6% and 13% below 0.5.0's, and 3% for a file. Beyond that version's work, each change still has the sender's own key: a put, a watch event and a deletion.
+A key outside the watched prefix would save the event, but a node of 0.6 would neither adopt it nor order its renames by it.
+
 Not built: one cumulative acknowledgement for each node, which a single stalled move would block, and a longer life for the slots of directories.
 
 ## What no server can close

@@ -69,7 +69,7 @@ func newStoreServeCommand() *cobra.Command {
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 10*time.Second, "longest `time` between two checkpoints of the state")
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
-	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept in memory for a replica that is down, and up to 64 times that on disk; one that needs more gets a snapshot")
+	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept in memory for a replica that is down, and up to 96 times that on disk; one that needs more gets a snapshot")
 	applyPriority := addPriorityFlag(command)
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)

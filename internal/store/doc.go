@@ -46,7 +46,7 @@
 //
 // A checkpoint starts after --checkpoint-interval, 192 MiB of log or 16,384 entries, and a restart replays the log since then. For a
 // replica that is catching up, the leader keeps up to twice the state plus 768 MiB of log, and at most half of the free space. For one
-// that is down, every replica does, up to 64 times --retained-log. A restart reads all of that log, and then releases it. The
+// that is down, every replica does, up to 96 times --retained-log, and until its own restart. The
 // state is written in pieces of 128 KiB. A compaction runs a fifth of the time, or at full speed when compactions fall behind. 5 GB of
 // state are about 1,800 files, of which at most half the descriptor limit are open.
 //

@@ -86,11 +86,21 @@ func Open(directory string, firstIndex uint64) (*Log, Contents, error) {
 	if err != nil {
 		return nil, contents, err
 	}
+	var numbers []uint64
 	for _, file := range files {
 		if number, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentSuffix), 16, 64); err == nil {
-			if err := log.replaySegment(number, firstIndex, &contents); err != nil {
-				return nil, contents, err
-			}
+			numbers = append(numbers, number)
+		}
+	}
+	obsoleteCount, err := log.countObsoleteSegments(numbers, firstIndex)
+	if err != nil {
+		return nil, contents, err
+	}
+	for position, number := range numbers {
+		if position < obsoleteCount {
+			log.full = append(log.full, segment{number: number})
+		} else if err := log.replaySegment(number, firstIndex, &contents); err != nil {
+			return nil, contents, err
 		}
 	}
 	log.demand[0] = len(log.full)
@@ -104,6 +114,21 @@ func Open(directory string, firstIndex uint64) (*Log, Contents, error) {
 
 func (log *Log) formatPath(number uint64) string {
 	return filepath.Join(log.directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
+}
+
+// countObsoleteSegments returns how many of numbers precede the last segment that starts with an entry at or below firstIndex. That
+// entry replaces all of theirs from firstIndex on. They can take gigabytes while another replica is down.
+func (log *Log) countObsoleteSegments(numbers []uint64, firstIndex uint64) (int, error) {
+	for position, number := range slices.Backward(numbers) {
+		data, err := os.ReadFile(log.formatPath(number))
+		if err != nil {
+			return 0, err
+		}
+		if first, _ := decodeFrame(data, number, firstIndex); len(first.entries) > 0 && first.entries[0].GetIndex() <= firstIndex {
+			return position, nil
+		}
+	}
+	return 0, nil
 }
 
 // replaySegment adds the frames of a segment to contents. An invalid frame is a torn write if no

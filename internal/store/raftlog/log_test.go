@@ -137,3 +137,30 @@ func TestSegmentSwitchRepeatsAFailedZeroFill(t *testing.T) {
 	log, _ = openLog(t, directory, 0, entries...)
 	require.NoError(t, log.Close())
 }
+
+func TestOpenReadsOnlyTheSegmentsThatItNeeds(t *testing.T) {
+	const entrySize = 3 << 20
+	directory := t.TempDir()
+	log, _ := openLog(t, directory, 0)
+	// Segment 1 has the entries 1 and 2, segment 2 has 3 and 4, segment 3 has 5 and a new 4, and segment 4 has a new 5.
+	for _, entry := range [][2]uint64{{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {4, 2}, {5, 2}} {
+		require.NoError(t, log.Append(HardState{Term: entry[1]}, []*raftpb.Entry{buildEntry(entry[0], entry[1], entrySize)}))
+	}
+	require.NoError(t, log.Close())
+	file, err := os.OpenFile(log.formatPath(1), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, blockSize), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	_, _, err = Open(directory, 2)
+	require.ErrorContains(t, err, "is corrupt")
+
+	entries := []*raftpb.Entry{buildEntry(3, 1, entrySize), buildEntry(4, 2, entrySize), buildEntry(5, 2, entrySize)}
+	for offset := range entries {
+		log, hardState := openLog(t, directory, uint64(3+offset), entries[offset:]...)
+		require.Equal(t, HardState{Term: 2}, hardState)
+		require.Equal(t, uint64(7), log.GetFrameNumber())
+		require.Len(t, log.full, 3, "the unread segments are reused")
+		require.NoError(t, log.Close())
+	}
+}

@@ -19,8 +19,9 @@ const (
 	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
 	scanEntryCount     = 512
 	entryOverheadBytes = 160
-	// retainedDiskFactor times Config.RetainedLogBytes may stay on disk for a replica that is down.
-	retainedDiskFactor = 64
+	// retainedDiskFactor times Config.RetainedLogBytes may stay on disk for a replica that is down. By default that is three minutes at
+	// 15,000 files/s, which take about as long to apply as a snapshot of 40 million files.
+	retainedDiskFactor = 96
 )
 
 // retentionState lets every replica keep the log for one that is down, because any of them may lead when that returns.

@@ -20,6 +20,8 @@ const (
 	minAppendersForPostponement = 6
 	minPostponementPerAppender  = 250 * time.Microsecond
 	maxPostponement             = 100 * time.Millisecond
+	// minRefreshesForOverlap during a round show that other nodes notify at the same time. They would be delegates if they postponed too.
+	minRefreshesForOverlap = lock.MinDelegateCount
 	// overlapMemory is how long the outcome of a round predicts that of the next.
 	overlapMemory = time.Second
 )
@@ -28,7 +30,7 @@ const (
 type postponement struct {
 	// mayHaveKey means that the next round must delete the key before it reads those of the others.
 	mayHaveKey bool
-	// isBusyUntil follows a delegated round, and isUselessUntil a postponed one that was not delegated.
+	// isBusyUntil follows a delegated or overlapped round, and isUselessUntil any other postponed one.
 	isBusyUntil, isUselessUntil time.Duration
 	// roundDuration is that of the last round that was not delegated.
 	roundDuration time.Duration
@@ -57,6 +59,8 @@ func (m *Manager) notifyOrDelegate(ctx context.Context, n *File, round lock.Roun
 		case subscribers.IsDelegated:
 			m.confirmDelegatedRefresh(n, prepared)
 			p.isBusyUntil, p.isUselessUntil = now+overlapMemory, 0
+		case m.prepareDelegatedRefresh(n).generation-prepared.generation >= minRefreshesForOverlap:
+			p.roundDuration, p.isBusyUntil, p.isUselessUntil = now-start, now+overlapMemory, 0
 		case isPostponed:
 			p.roundDuration, p.isUselessUntil = now-start, now+overlapMemory
 		default:

@@ -96,3 +96,6 @@ const (
 	// FenceRecording precedes the transaction that revokes the incarnation's locks.
 	FenceRecording Name = "fence-recording"
 )
+
+// AlwaysDeferLogCloses makes a node defer the close of a shared log with any number of delegates.
+const AlwaysDeferLogCloses Name = "always-defer-log-closes"

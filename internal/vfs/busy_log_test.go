@@ -117,6 +117,28 @@ func TestSaveWithoutDelegatesServesAsOne(t *testing.T) {
 	})
 }
 
+func TestSaveIsPostponedAfterOverlappingRounds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newLeasedLog(t)
+		var saves sync.WaitGroup
+		startSave := func(index int) {
+			l.appendBytes(index)
+			saves.Go(func() { l.save(index) })
+			time.Sleep(25 * time.Millisecond)
+		}
+		for index := 1; index <= 3; index++ { // Each save finds no delegate, and notifies the slow node.
+			startSave(index)
+		}
+		saves.Wait()
+		startSave(1)
+		keyCount := l.volume.CountKeys(meta.ClassUnsavedAppend)
+		saves.Wait()
+		require.Equal(t, 1, keyCount, "the save must wait as a delegate")
+		l.requireCurrentKernels()
+	})
+}
+
 // A delegated save takes the key for proof that the node has no reader under a lease.
 func TestOpenDefersNoSubscriptionBeforeTheDeletionOfAnAppendOnlyKey(t *testing.T) {
 	t.Parallel()

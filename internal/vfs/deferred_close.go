@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -12,6 +13,12 @@ const (
 	deferredCloseTimeout      = 250 * time.Millisecond
 	deferredClosePollInterval = 250 * time.Microsecond
 )
+
+// GainsByDeferredClose is false for a log with few delegates. Its appends stay unsaved during each search, and without that time most saves
+// would notify all appenders.
+func (h *Handle) GainsByDeferredClose() bool {
+	return h.inode.subscription.HasSpareDelegates() || hook.IsSet(hook.AlwaysDeferLogCloses)
+}
 
 // MayDeferClose precedes a flush. See completeness.File.MayDeferClose.
 func (h *Handle) MayDeferClose() bool {

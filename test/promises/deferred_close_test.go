@@ -14,6 +14,16 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+// startDeferringCluster is startClusterWithBlockingHook for a node 0 that defers closes beside a single other appender.
+func startDeferringCluster(t *testing.T, name hook.Name) (cluster *harness.Cluster, hookPath string) {
+	cluster, hookPath = startClusterWithBlockingHook(t, name)
+	nodeDirectory := filepath.Dir(hookPath)
+	testfs.WriteFile(t, filepath.Join(nodeDirectory, string(hook.AlwaysDeferLogCloses)), "")
+	_, err := harness.WaitForHooks(filepath.Dir(nodeDirectory), &cluster.GetNode(0).Process, testfs.Timeout)
+	require.NoError(t, err)
+	return cluster, hookPath
+}
+
 // startLogJob runs script on node 0 with two unfinished descriptors of a shared log, first and second, and returns the log's name.
 func startLogJob(t *testing.T, cluster *harness.Cluster, name, script string) (logName string) {
 	logName = name + ".log"
@@ -37,7 +47,7 @@ os.write(second, b"2")
 func TestMarkOfALogIsExactAfterADeferredClose(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "python3")
-	cluster, _ := startClusterWithBlockingHook(t, hook.BeforeHandleClose)
+	cluster, _ := startDeferringCluster(t, hook.BeforeHandleClose)
 	jobs := []struct {
 		name, script string
 		isFinished   bool
@@ -72,7 +82,7 @@ func TestMarkOfALogIsExactAfterADeferredClose(t *testing.T) {
 func TestCloseOfALogProbesNoOtherUnfinishedDescriptor(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "python3")
-	cluster, hookPath := startClusterWithBlockingHook(t, hook.BeforeDescriptorProbe)
+	cluster, hookPath := startDeferringCluster(t, hook.BeforeDescriptorProbe)
 	defer time.AfterFunc(10*time.Second, func() { _ = os.Remove(hookPath) }).Stop() // A probe would block the close.
 	startLogJob(t, cluster, "job", `os.close(first); os.close(second)`)
 	reached, err := filepath.Glob(filepath.Join(filepath.Dir(hookPath), "..", "*.reached"))

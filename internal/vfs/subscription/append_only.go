@@ -124,3 +124,11 @@ func (n *File) IsOpenOnlyForAppends() bool { return n.subscription.isOpenOnlyFor
 func (n *File) WasLastRoundDelegated() bool {
 	return n.notifier.getKnownSubscribers().IsDelegated && n.subscription.isOpenOnlyForAppends()
 }
+
+// minSpareDelegateCount makes it unlikely that fewer than lock.MinDelegateCount remain if each append is unsaved for half as long.
+const minSpareDelegateCount = 8
+
+// HasSpareDelegates reports whether the last round has found many more delegates than it needs.
+func (n *File) HasSpareDelegates() bool {
+	return n.notifier.getKnownSubscribers().DelegateCount >= minSpareDelegateCount
+}

@@ -60,7 +60,12 @@ Both versions stall a node for some milliseconds at the first use of each huge p
 
 ## After 0.6.0
 
-The aim was a third less CPU time for each file, and 1.4 times the rate of 0.6.0 on 48 mounts. A node with cores of its own [saves a third at 400 to 500 files/s](processor-count.md). On 48 mounts both aims are missed.
+The aim was a third less CPU time for each file, and 1.4 times the rate of 0.6.0 on 48 mounts. A node with cores of its own [saves a third at 400 to 500 files/s](processor-count.md). On 48 mounts both aims are missed. Alternately, with `--workers 16`:
+
+| 48 mounts | Files/s | Node µs for each file | Steal, cores |
+|---|---|---|---|
+| 2a018fa4 | 7,277; 8,602; 8,738; 9,190 | 2,618; 2,264; 2,289; 2,193 | 1.5; 0.2; 0.1; 0.1 |
+| 2addd3f9 | 8,554; 8,918; 9,143; 9,223 | 2,272; 2,204; 2,200; 2,214 | 0.2; 0.1; 0.1; 0.0 |
 
 The fixes between 2a018fa4 and 7b06ac36 cost nothing measurable: 1,887 and 1,652 µs against 1,891 and 1,882, side by side in one cluster. These machines have no instruction counter. Counts at 150 files/s on each of four mounts, in one run:
 

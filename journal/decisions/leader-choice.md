@@ -39,6 +39,7 @@ The leader also has its **latency**: the mean commit, a heartbeat's round trip, 
 | The leader's disk stalls for 25 ms, without a gap | It stays | It hands over after 2.3 s |
 | For 450 ms in each 1,125; for 150 in each 375 | | 3.4 s; 3.4 s |
 | The store's 100 tests on three shared cores, at a load average of 40 | | Highest score without an injected delay: 0.4 |
+| 48 mounts and three replicas saturate one VM that has steal time | | No handover in about a minute |
 | All replicas stopped for 100 ms in each 140 | It stays | Highest score 0.8 |
 
 One run each. In the model of `TestLeadershipSettlesOnTheFastestReplica`, with 20% of noise and a spike each minute, leaders of 12, 9 and 6 ms take two transfers in ten minutes, and so do three of 11 ms.

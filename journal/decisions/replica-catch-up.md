@@ -79,7 +79,7 @@ Three replicas with eight cores each, in network namespaces with `tbf` at 2 Gbit
 | Time until it has caught up, s | 5, 4, 4 | 10, 9, 12 |
 
 The third replica itself costs these clients a fifth. At 15,000 offered files/s the worst second had 55% before and 94% with the first version, in one run each.
-On 48 machines at 11,000 files/s, that version sent 50 to 140 MB/s for 8 s at the full rate. Then the leader's steal time rose from 8 to 52%, and the clients kept 47 to 80% for 5 s, although the pacer was at 20 to 39 MB/s for most of it.
+On 48 machines at 11,000 files/s, that version sent 50 to 140 MB/s for 8 s at the full rate. Then the leader's steal time rose from 8 to 52%, and the clients kept 47 to 80% for 5 s, although the pacer had fallen to 20 to 39 MB/s. The log then followed at 70 to 92.
 The transfer's CPU time may have caused that steal time. The leader [now hands over](leader-choice.md#steal-time) for it, which was not measured there.
 
 **Limits.** The time without redundancy doubles under load. A follower that shares its cores with the leader slows it by applying, also while nothing is sent, and the pacer takes that for the baseline: on three cores for everything, the clients fell to a few percent of their commits.

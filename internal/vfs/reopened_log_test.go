@@ -3,6 +3,7 @@ package vfs_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -82,11 +84,16 @@ type reopenedLog struct {
 	volume *memvolume.Volume
 	nodes  [2]*vfs.FileSystem
 	inode  uint64
+	// nextRequestDelay applies to one request of the first node.
+	nextRequestDelay atomic.Int64
 }
 
 func newReopenedLog(t *testing.T) *reopenedLog {
 	l := &reopenedLog{t: t, volume: memvolume.Format(t, 16)}
-	l.nodes = [2]*vfs.FileSystem{startNode(t, l.volume, nil), startNode(t, l.volume, nil)}
+	planDelivery := func() memstore.Delivery {
+		return memstore.Delivery{RequestDelay: time.Millisecond/2 + time.Duration(l.nextRequestDelay.Swap(0)), ReplyDelay: time.Millisecond / 2}
+	}
+	l.nodes = [2]*vfs.FileSystem{startNode(t, l.volume, planDelivery), startNode(t, l.volume, nil)}
 	file, err := l.nodes[0].Make(t.Context(), describeFile("log"))
 	require.NoError(t, err)
 	l.inode = file.Inode
@@ -209,6 +216,22 @@ func TestDeferredCloseWithoutAReleaseKeepsTheMark(t *testing.T) {
 		require.Equal(t, 1, l.volume.CountKeys(meta.ClassAppender))
 		require.NoError(t, reportSlowCall(func() { l.closeHandle(l.openAndAppend(0)) }), "only one close may wait for the release")
 		l.closeHandle(first)
+		require.Zero(t, l.volume.CountKeys(meta.ClassAppender))
+	})
+}
+
+func TestCloseWaitsForARunningDeletionOfTheAppenderKey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newReopenedLog(t)
+		first, second := l.openAndAppend(0), l.openAndAppend(0)
+		require.NoError(t, second.Sync(t.Context()))
+		var releasing sync.WaitGroup
+		defer releasing.Wait()
+		l.nextRequestDelay.Store(int64(100 * time.Millisecond))
+		releasing.Go(first.Close)
+		synctest.Wait()
+		require.NoError(t, second.Flush(t.Context(), 0))
 		require.Zero(t, l.volume.CountKeys(meta.ClassAppender))
 	})
 }

@@ -8,4 +8,5 @@
 - **Rejected, from reading:** counting the closures that a publication meets. The first appender reopens the gate, so the second never sees one. A request from the waiter would be exact, but needs a new class of keys; a write to the appender's key would count as a renewal.
 - **Tests:** `TestRepeatedChangesBesideSlowAppendersRarelyWait`, `TestWriteFollowsAnAppendThatIsRetainedUnderAPassiveKey`. `TestAppenderWithAPassiveKeyBuffersABurst` checks the limit.
 - **Cost:** two store reads a second for each slow appender. While its key is passive, each append takes a commit, and waits for a paused lock holder.
-- **Still open:** the first changes, and all beside a fast appender, wait (E240). The order also requires the waits for a retained append (E241) and for a lock holder (E242).
+- **A second fix (E240):** the first changes, and all beside a fast appender, still waited. The waiter now sends a recall key for each revision of an appender key that it sees, and the appender runs a pass at once. That is only a hint: the waiter still counts two renewals, and a node runs one pass at a time. Beside two appenders, a third node made 121; 90; 100 `utime` calls in 3 s, against 2; 2; 2. `TestRepeatedChangesBesideAFastAppenderDoNotWait` shows it. Each wait costs up to two commits on the waiter, and four on each appender.
+- **Still open:** the order requires the waits for a retained append (E241) and for a lock holder (E242).

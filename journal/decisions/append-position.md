@@ -112,8 +112,59 @@ Those runs had 32 mounts on four cores, at a load average of 100 to 240. With al
 | `--sync fsync` | 10,244; 5,181; 10,553 | 3,672 (with much steal time); 10,618; 11,036 |
 | `--sync close` | 6,303; 5,558; 8,730 | 2,537; 2,333; 3,534 |
 
-**The second is still at 0.4 times.** Its four writers on each mount are threads of one process, so each `close` [searches](cost-of-the-last-close.md) all descriptors and tells its own from three others of the same file. That is the largest
+**The second was still at 0.4 times.** Its four writers on each mount are threads of one process, so each `close` [searches](cost-of-the-last-close.md) all descriptors and tells its own from three others of the same file. That is the largest
 single item of a flat profile, at 20% with its probes. With `--workers 1`, on the 32 mounts, the rate is 636; 724; 685 against 306; 334; 361.
+
+## A log that is reopened for each record
+
+With `--sync close` on 48 mounts, 0.6.0 and 7b06ac36 were alike: 3.1 commits, 6 reads and 6.2 to 6.8 ms of node CPU time for each record on three cores, against 5.8, 6.4 and 3.2 ms for 0.5.0.
+So the new order of appends was not the cause, and neither was the store. Counts by call stack showed these:
+
+| Cause, for each record | Change | Why it stays exact | Gain |
+|---|---|---|---|
+| 0.66 refreshes of the kernel's size, half on an isolated thread. Each made the next open, lookup and append start another | **A node whose own save was delegated skips them** (`delegated_refresh.go`) | Two delegates owe it a notification, and no position is promised before that. The proof ends with any refresh, with the subscription key, and after 250 ms, when the maintenance pass takes over | 0.10 and 0.20 refreshes, on 32 mounts |
+| 0.14 edits of the inode's record: a close stored the entry of a handle whose open was still writing the appender key | **That entry is not due during the open** | The open tests it again before it returns | Conflicts fell from 0.12 to 0.03 |
+| 0.09 subscriptions in `echo x >> log`, because a kept one ended every 250 ms | **Each close extends an append-only key** | It still ends 250 ms after the last close | Under 0.04 |
+| One search for the last close, half of them with probes | **No search while another handle of the node is unfinished** (`completeness/deferred_close.go`) | See below | 0.33 searches, and no probes |
+| Overlapping rounds found no delegates, so none was postponed | **Two refreshes during a round count as an overlap** | It only predicts | 10 mounts with rotation: 1.9 watch events against 5.2 |
+
+Records/s on 48 mounts and 32 cores, alternately. The parentheses have the seconds of steal time in that run. No run had an error or a wrong answer.
+
+| Series | Load | Old | New |
+|---|---|---|---|
+| The first three changes, against 7b06ac36 | `--sync close` | 948 (102); 2,070 (45); 3,315 (7) | 5,368 (19); 4,996 (24); 1,102 (100) |
+| The deferred close by itself | `--sync close` | 5,161 (20); 5,598 (14); 4,067 (47) | 9,318 (1); 7,624 (10); 5,946 (38) |
+| 0.5.0 beside that series | `--sync close` | 7,062 (10); 7,910 (7); 7,676 (2) | |
+| All, against 0.5.0 | `--sync close` | 6,272 (12); 7,176 (17); 9,076 (2); 7,128 (17) | 9,310 (7); 8,666 (18); 9,510 (10); 11,950 (0) |
+| | `--sync fsync` | 10,017 (4); 8,243 (13); 8,579 (13); 10,159 (4) | 8,952 (9); 8,755 (10); 10,282 (1); 9,926 (1) |
+| | 100 times `echo x >> log` on each mount | 3,926 (3); 4,001 (2); 4,339 (0); 4,194 (0) | 4,079 (1); 3,435 (5); 3,665 (1); 4,723 (0) |
+
+A record with `--sync close` now takes 1.3 commits, 2.3 reads and 1.6 to 1.9 ms of CPU time in nodes and replicas, against at least 3.1, 2.5 and 1.8 ms. `echo` stays at 0.94 of 0.5.0's median: it has three commits in a row,
+for the mark at the open, the unsaved append and the publication. As the first load of a new cluster, `--sync close` had a p99 of 133 to 159 ms against 37 to 111; the cause is not established.
+
+### The deferred close
+
+One appender key stands for all handles of a node, so the answer matters only once the last unfinished one is finished. A deferred close counts as not the last, and its RELEASE corrects that.
+The call that finishes the last other handle waits for that RELEASE before its commit. After 250 ms it leaves the handle unfinished, as any doubt of the search does, so only the kernel's proof removes a mark.
+
+| Condition | Reason |
+|---|---|
+| The call is `close(2)` | An exit, `execve` or `close_range` sends its RELEASE requests only after its last FLUSH, which would wait for them |
+| The opener's process closes, and has no new descendant | The search would have recorded those holders for later closes |
+| It is the handle's first close, after a write | A shell's other closes are rarely the last, and would cost the 250 ms |
+| The node's last round found 8 delegates | See the wrong guess below |
+
+| Alternative | Verdict |
+|---|---|
+| Take each close of a log for the last | Rejected: `(a; b) >> log` would lose its mark between the programs |
+| Hold each such close with `ptrace`, as beside a large table | Node CPU time on three busy cores: 7.8 and 6.6 ms, against 9.1 and 7.8 with the search, and 5.3 and 3.1 without either |
+| Search later, on behalf of the closer | On paper. Its thread can be exiting or in `execve` by then, and a probe under `fsync` needs the kernel's lock of the file |
+| Also try to defer after a previous success, without another handle | 0.29 searches against 0.33, and a second commit for each miss. Not kept |
+
+**Wrong guess: a faster close cannot hurt.** On 10 mounts with rotation, the rate fell from 805 to 437 and 265 records/s, with 5.2 watch events for each record against 0.4. The search had kept appends unsaved, and those are the delegates.
+The better postponement recovered about half, so a close is deferred only beside spare delegates. The counts on 10 mounts are then as without it.
+
+Not built: delegating to two later appends of other nodes instead of a key. It would replace the second commit of `echo` with a read.
 
 ## Why concurrent appends stay in W16
 

@@ -1,4 +1,4 @@
-Status: open. The search for a file's other descriptors is exact and much cheaper than at first, but its cost still grows with the descriptors of the closing process.
+Status: open. The search for a file's other descriptors is exact, and most closes replace it where it would cost more than a commit. Below that, it still takes over a tenth of a node's CPU time in the main job.
 
 # The cost of recognizing a last close
 
@@ -39,7 +39,7 @@ A machine can die right after any `close` has returned. The file must then be re
 | Option | Result |
 |---|---|
 | A synchronous RELEASE on the `fuseblk` mount | Gone. Commit 26e5c67deb2e, which stable kernels have taken, makes `fuse_file_release` asynchronous there too |
-| Stop the closer with `ptrace` until the RELEASE is committed | Rejected on paper. Only the FLUSH can report an error, so each file needs a second commit, and traced programs need the search anyway |
+| Stop the closer with `ptrace` until the RELEASE is committed | [Built](#a-constant-cost) for the closes whose search costs more than a second commit |
 | Take each close for the last, and correct that if no RELEASE follows | Rejected on paper: a crash before the correction leaves a partial file unmarked |
 | `kcmp(KCMP_FILE)` for each descriptor | Rejected on paper. It needs a descriptor of the closed file, and takes the lock that `execve` holds during its FLUSH |
 | Skip a descriptor that had another file of this mount, until that file's FLUSH | Not exact. Another thread can have freed the number and not yet sent its FLUSH, and a `dup` can have reused it. With one thread, only a process that shares the table by `CLONE_FILES` can do that |
@@ -110,14 +110,71 @@ The commits "Share the result of a long descriptor scan among the nodes of a mac
 A close used any result that began after its FLUSH. With 6 mounts and 100 more descriptors, the share fell from 10.5; 11.0; 9.6% to 8.8; 8.7; 8.9%, and with the second commit to 8.1% in one run.
 The gain should grow with the machine's rate of closes, and was not measured on 48 mounts. It was removed because it helps only a process that uses several mounts, as the benchmark does, and each node would trust the others' scans.
 
+## A constant cost
+
+Two exact proofs now replace the search where it is long.
+
+- **Not last:** one descriptor that the opener, the parent or an old holder still has at the number where a scan has seen it. The closer's descendants are still listed, because its exit would hide them.
+- **Last:** the RELEASE. The node publishes the writes, attaches with `ptrace`, answers the FLUSH with `EIO`, and looks for the RELEASE once the thread has stopped. It then commits, and writes the real result to the register.
+  Without a RELEASE the search decides as before, so a mapping or a child's `O_CLOEXEC` descriptor changes no verdict.
+
+A close is held from 512 descriptors for each running close of its process, because those would share a scan. With a fixed limit, an overload would open more files and then add a commit to each.
+Beside 400 descriptors the scan took 2.07 ms, and a held close beside 600 took 2.08 ms.
+
+Two nodes on 4 cores of a shared machine, alternately with 7b06ac36. Steal was under 1%, and 4% in the last new run. A plain close of the same run is in parentheses.
+
+| | Before | After |
+|---|---|---|
+| Start of `true` beside 1,000 outputs, s. Read-only descriptors take 0.013 to 0.020 | 4.0; 4.6; 4.0 | 0.069; 0.060; 0.047. Beside 250: 0.014; 0.016; 0.020 |
+| `cutadapt --cores 2`, 64 barcodes, s | 2.3; 2.7; 2.3 | 0.97; 1.01; 0.96 |
+| The same with 384 barcodes, s. ext4 takes 0.6 to 1.1 | Over 240 in the report | 8.5; 6.0; 16.3 |
+| Median close beside 3,000 descriptors, ms | 13.2 (1.16); 14.1 (1.24); 13.8 (1.04) | 2.12 (0.95); 1.71 (0.86); 1.86 (0.99) |
+| Mean of the closes of 3,000 outputs, ms | 13 in the report | 2.18 (1.54); 1.60 (1.06); 2.10 (1.01) |
+| Median close beside 1,100 threads, ms | 16.6 (2.21); 16.3 (2.95); 18.5 (2.63) | 4.52 (2.63); 3.46 (1.83); 2.97 (1.97) |
+
+Only the first proof acts in the first row, and only the second in the last three. In a slower hour, a held close spent 0.09 ms on the inspection, 1.9 on the publication, 0.3 on the attach and stop, and 1.2 on the second commit.
+cutadapt's 384 children send 76,000 FLUSH requests, one for each inherited output, and its files take 2,750 commits. With 45% of steal it took 45 s.
+
+| Further change | Without | With |
+|---|---|---|
+| **The tracing thread sends the reply.** Its `waitid` kept the node's only processor from the handler until the runtime's monitor woke up | Close beside 1,100 threads: 8.4; 10.8 ms | 4.0; 4.3 ms |
+| **A childless closer is remembered until the kernel assigns another id** | Share of that check in a node's CPU time during starts: 6.8; 6.1; 6.7; 4.2% | 3.2; 2.1; 1.9; 2.2% |
+| **`dup2` is held too** | As for `close_range`: 8,492 reads for 10 closes beside 800 outputs | Under 500 |
+| **An `epoll` descriptor is recognized by its link**, if a thread other than the main one runs the scan. No `execve` gets its lock before that thread's exit | Share of the search, with two generators of 128 workers and a 9 ms disk: 11.7 to 13.6%, median 12.4 in six runs | 11.0 to 12.1%, median 11.4 |
+
+### Why it stays exact
+
+| Event | Result |
+|---|---|
+| The node or its machine dies before the second commit | The register still has `EIO`, and the entry marks the file. So the hold needs neither `PTRACE_O_EXITKILL` nor the [watchdog](tracer-of-stopped-calls.md), where the same trick fails for other calls |
+| A pause, fence or leader change | The flush is the usual one, and its error is the result |
+| A probe or rename meets the released handle | It would finish the handle and consume the error of a refused write. So package `vfs` learns of the release only after the flush |
+| A reload or clean stop | The handler is still running, so a reload waits for it. An exit gives `EIO` |
+| The closer is killed | Its parent sees that only after the commit, unless a signal has killed it and the node is blocked or 30 s have passed. Without a RELEASE no later close is taken for the last, because the exit hides the closer's children |
+| `execve` or an exit sends the FLUSH | The text size in `statm` is 0, and that file takes no lock. Nothing is seized |
+| Another close of the file overlaps | It is not the last until the undecided one has searched |
+
+The tests of held closes pass on Linux 6.1, 6.12 and 7.3. Five mutations of these guards each failed one; that of the killed closer did so only after the test had bypassed the cache of lineages.
+
+### Rejected: one commit
+
+The commit "Hold each close beside 48 descriptors, and publish only after the stop" needs no second commit, because the register can carry any error. It was meant to remove the scan from the main job.
+With the two generators above on 4 overloaded cores, the search and the hold had 8.7 to 10.2% of the CPU time instead of 11.4, without the scheduler's part. But the rate was 152 to 286 files/s, median 189, against 208 to 289, median 272.
+That build lacked the reply from the tracing thread, so the rates overstate its cost, and neither design was timed on 48 mounts.
+It was rejected for other reasons too: each close wakes several more threads, inotify would report a close before other nodes can see its data, and a debugger could rarely attach to a busy program.
+
+### Impossible: a request in the last `fput`
+
+`locks_remove_flock` calls the file system only if the inode has a lock in the kernel's own list. `fuse_file_flock` adds one only without `FUSE_FLOCK_LOCKS`, and then sends no request. Both hold in the source of Linux 6.1 and 6.12.
+
 ## What is left
 
-A last close still reads every descriptor. These were rejected on paper:
+A last close below the limit still reads every descriptor, and so does one that cannot be held (E420). On separate machines, the generator has two sockets for each of its 128 workers, and 97% of the search is the listing and reading of its descriptors. These were rejected on paper:
 
 | Option | Verdict |
 |---|---|
 | An eBPF iterator, or the file's reference count | The product uses [no eBPF](exclusion-that-the-kernel-decides.md) |
 | Compare with `kcmp` against sorted files of the node | A comparison costs half a read, and closes could not share it |
 | With one thread, skip the known descriptors of this mount | It would remove the remaining 2 s of 1,000 outputs, but nothing cheap excludes a process that shares the table |
-| Recognize an `epoll` descriptor by its link, because its fdinfo lists each watched file | The link takes the lock of `execve`, whose FLUSH could then wait for that very scan |
-| A synchronous request in the last `fput`, through an `flock` that the kernel releases | The FLUSH must already report errors, so each file would take a second commit |
+| Take the sockets in an `epoll` descriptor's fdinfo as read | An entry outlasts its descriptor while the socket has another one |
+| Count the calls of `dup` and `fcntl` with tracepoints | It needs tracefs, and slows every system call of the machine |

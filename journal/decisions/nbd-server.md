@@ -45,13 +45,13 @@ Servers side by side on four shared cores and ext4, each with eight connections 
 | Socket calls that the runtime does not see; writes only | −1; −4% | −1; −3% |
 | And a write releases its processor at once; writes only | −17; −17% | −30; −26% |
 | Those socket calls, and the receiver answers a cached small read; reads only | −34; −31% | −62; −53% |
-| **All three** | −18; −20; −18% | −30; −31; −34% |
+| All three | −18; −20; −18% | −30; −31; −34% |
 | The same beside 650 reads of 256 KiB a second | −8; −8% | −12; −8% |
 
 The median small read fell by 11 to 13%, and that of a write did not change. One connection's 1 MiB writes ran at 243 to 626 MiB/s against 333 to 500, and its reads at 354 to 738 against 378 to 710, in six alternating runs.
 
-The cached read is a raw `preadv2`, which must not wait for a stalled disk: the next garbage collection would stop the server, with its fence port. So it needs `O_NOATIME`, a `cachestat` that finds every page (Linux 6.5) and `RWF_NOWAIT`,
-and otherwise takes the old path. It can still start the kernel's readahead from a marked page, which waits if the device's queue is full. With the file system frozen for 1.5 s, the reads' p99 stayed at 1.1 ms.
+**The cached read is removed; 09cb8b43 has it.** Only the second row remains. It was a raw `preadv2` with `RWF_NOWAIT`, after a `cachestat` that found every page. But a marked page still starts readahead, which waits if the device's queue is full.
+A tester (a model) froze the disk, and the next garbage collection then stopped the whole server with its fence port, in 3 of 3 runs.
 
 | Not kept | Result |
 |---|---|

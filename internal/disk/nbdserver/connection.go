@@ -118,9 +118,6 @@ func (c *Connection) startRequests() error {
 }
 
 func (c *Connection) startRequest(r request) error {
-	if r.command == commandRead && c.tryServeCachedRead(r) {
-		return nil
-	}
 	var payload *[]byte
 	payloadBytes := int64(r.length)
 	if r.command == commandRead && r.length > maxSmallReadBytes {
@@ -155,35 +152,6 @@ func (c *Connection) startRequest(r request) error {
 
 func (c *Connection) isWithinDisk(r request) bool {
 	return r.offset >= 0 && r.offset <= c.size-int64(r.length)
-}
-
-// tryServeCachedRead waits neither for the disk nor for the socket, so it delays no later request.
-func (c *Connection) tryServeCachedRead(r request) bool {
-	if r.length > maxSmallReadBytes || !c.isWithinDisk(r) || !c.replyLock.tryAcquire() {
-		return false
-	}
-	buffer := acquireBuffer(r.length)
-	defer releaseBuffer(buffer)
-	reply := (*buffer)[:replyHeaderBytes+r.length]
-	if !c.export.Disk.cache.tryRead(reply[replyHeaderBytes:], r.offset) {
-		c.replyLock.release()
-		return false
-	}
-	putReplyHeader(reply, r, 0)
-	ciphertext := acquireBuffer(r.length)
-	finishReply := func() {
-		releaseBuffer(ciphertext)
-		c.replyLock.release()
-	}
-	if c.encryptBatch(*ciphertext, reply); c.socket.trySendBatch() {
-		finishReply()
-	} else {
-		c.running.Go(func() {
-			c.sendBatch()
-			finishReply()
-		})
-	}
-	return true
 }
 
 func (c *Connection) serveRead(r request) {
@@ -223,15 +191,11 @@ func (c *Connection) executeWrite(r request, payload []byte) syscall.Errno {
 	return syscall.EIO
 }
 
-func putReplyHeader(reply []byte, r request, errno syscall.Errno) {
+// sendReply fills in the header of reply. After a failure it closes the socket, which startRequests then reports.
+func (c *Connection) sendReply(r request, errno syscall.Errno, reply []byte) {
 	binary.BigEndian.PutUint32(reply, replyMagic)
 	binary.BigEndian.PutUint32(reply[4:], uint32(errno))
 	binary.BigEndian.PutUint64(reply[8:], r.cookie)
-}
-
-// sendReply fills in the header of reply.
-func (c *Connection) sendReply(r request, errno syscall.Errno, reply []byte) {
-	putReplyHeader(reply, r, errno)
 	if len(reply) > replyHeaderBytes+maxSmallReadBytes {
 		c.largeReplyLock.acquire()
 		defer c.largeReplyLock.release()
@@ -241,25 +205,12 @@ func (c *Connection) sendReply(r request, errno syscall.Errno, reply []byte) {
 	ciphertext := acquireBuffer(min(len(reply), maxBatchBytes) - replyHeaderBytes)
 	defer releaseBuffer(ciphertext)
 	for plaintext := range slices.Chunk(reply, maxBatchBytes) {
-		if c.encryptBatch(*ciphertext, plaintext); !c.sendBatch() {
+		if c.socket.writeBatch(*ciphertext, func() error {
+			_, err := c.session.Write(plaintext)
+			return err
+		}) != nil {
+			_ = c.socket.Close()
 			return
 		}
 	}
-}
-
-// encryptBatch starts a batch of the socket in memory. It and sendBatch require replyLock. After a failure they close the
-// socket, which startRequests then reports.
-func (c *Connection) encryptBatch(memory, plaintext []byte) {
-	c.socket.startBatch(memory)
-	if _, err := c.session.Write(plaintext); err != nil {
-		_ = c.socket.Close()
-	}
-}
-
-func (c *Connection) sendBatch() (isSent bool) {
-	err := c.socket.sendBatch()
-	if err != nil {
-		_ = c.socket.Close()
-	}
-	return err == nil
 }

@@ -1,8 +1,7 @@
 // Package nbdserver serves a file or block device to NBD clients, with simple replies. Every write is durable at its reply.
 //
 // The requests of a connection run concurrently. Large reads queue among themselves, for the disk and for the socket, so
-// any other reply waits behind one of them at most. A small read of cached data is answered by the thread that has received it,
-// because a wake-up of another costs more than the request. journal/decisions/nbd-server.md has the figures.
+// any other reply waits behind one of them at most. journal/decisions/nbd-server.md has the figures.
 //
 // Lock order: Disk.writeSlots, WriteSwitch.mutex, Disk.mutex. Apart from those: Connection.largeReplyLock, Connection.replyLock, Socket.mutex.
 package nbdserver
@@ -26,15 +25,6 @@ const maxWriteCount, maxSmallReadCount, maxLargeReadCount = 128, 128, 32
 type slots chan struct{}
 
 func (s slots) acquire() { s <- struct{}{} }
-
-func (s slots) tryAcquire() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
 
 func (s slots) release() { <-s }
 
@@ -66,7 +56,6 @@ func (s *WriteSwitch) IsOn() bool {
 type Disk struct {
 	file                                       *os.File
 	writeSlots, smallReadSlots, largeReadSlots slots
-	cache                                      pageCache
 
 	mutex       sync.Mutex
 	idleWriters []*os.File
@@ -76,10 +65,7 @@ type Disk struct {
 
 // NewDisk returns a Disk for file, which must stay open until Close.
 func NewDisk(file *os.File) *Disk {
-	return &Disk{
-		file: file, cache: newPageCache(file),
-		writeSlots: make(slots, maxWriteCount), smallReadSlots: make(slots, maxSmallReadCount), largeReadSlots: make(slots, maxLargeReadCount),
-	}
+	return &Disk{file: file, writeSlots: make(slots, maxWriteCount), smallReadSlots: make(slots, maxSmallReadCount), largeReadSlots: make(slots, maxLargeReadCount)}
 }
 
 // Close must follow the end of all connections.

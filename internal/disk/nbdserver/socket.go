@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +18,6 @@ const maxUnsentKernelBytes = 64 << 10
 // crypto/tls would make one, and so a packet, for each 16 KiB.
 type Socket struct {
 	net.Conn
-	raw syscall.RawConn
 
 	mutex sync.Mutex
 	// batch collects the writes while it is not nil.
@@ -39,7 +37,7 @@ func NewSocket(connection *net.TCPConn) (*Socket, error) {
 	controlErr := raw.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
 	})
-	return &Socket{Conn: wrapped, raw: raw}, errors.Join(controlErr, os.NewSyscallError("setsockopt TCP_NOTSENT_LOWAT", err))
+	return &Socket{Conn: wrapped}, errors.Join(controlErr, os.NewSyscallError("setsockopt TCP_NOTSENT_LOWAT", err))
 }
 
 func (s *Socket) Write(data []byte) (int, error) {
@@ -52,30 +50,17 @@ func (s *Socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// startBatch collects the writes in memory, until sendBatch returns or trySendBatch succeeds. Batches must not overlap.
-func (s *Socket) startBatch(memory []byte) {
+// writeBatch collects the writes of produce in memory, and then sends them. Calls must not overlap.
+func (s *Socket) writeBatch(memory []byte, produce func() error) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.batch = memory[:0]
-}
-
-// trySendBatch reports whether the kernel has taken the whole batch without a wait. Otherwise sendBatch must follow.
-func (s *Socket) trySendBatch() (isSent bool) {
+	s.mutex.Unlock()
+	err := produce()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_ = s.raw.Control(func(descriptor uintptr) { // sendBatch gets an error again.
-		length, _ := rawio.SendWithoutWaiting(descriptor, s.batch)
-		if s.batch = s.batch[length:]; len(s.batch) == 0 {
-			s.batch, isSent = nil, true
-		}
-	})
-	return isSent
-}
-
-func (s *Socket) sendBatch() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, err := s.Conn.Write(s.batch)
+	if err == nil {
+		_, err = s.Conn.Write(s.batch)
+	}
 	s.batch = nil
 	return err
 }

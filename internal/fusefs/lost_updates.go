@@ -17,7 +17,7 @@ import (
 // LostUpdate is a loss of writes through an O_RDWR descriptor.
 type LostUpdate struct {
 	Root procinfo.ForkRoot
-	// Process has opened that descriptor, which reports the loss to it.
+	// Process has that descriptor, which reports the loss to it.
 	Process uint32
 }
 
@@ -77,11 +77,19 @@ func (l *lostUpdates) removeExitedRoots(proc *procinfo.Reader) {
 	}
 }
 
-// NoteLostUpdate implements vfs.Kernel.
-func (s *Server) NoteLostUpdate(inode uint64, opener uint32) {
-	process := s.proc.ReadProcessID(opener)
-	if root := s.proc.ReadForkRoot(process); root.Process != 0 && s.lostUpdates.add(inode, LostUpdate{root, process}) {
-		s.lostUpdates.removeExitedRoots(s.proc)
+// NoteLostUpdate implements vfs.Kernel. The program of a killed lock holder recovers as after a crash.
+func (s *Server) NoteLostUpdate(inode uint64, users []uint32) {
+	if slices.ContainsFunc(users, s.lostLocks.killer.IsKilled) {
+		return
+	}
+	for _, thread := range users {
+		process := s.proc.ReadProcessID(thread)
+		if root := s.proc.ReadForkRoot(process); root.Process != 0 {
+			if s.lostUpdates.add(inode, LostUpdate{root, process}) {
+				s.lostUpdates.removeExitedRoots(s.proc)
+			}
+			return
+		}
 	}
 }
 

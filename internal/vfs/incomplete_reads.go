@@ -175,8 +175,10 @@ func (n *inode) listFailedWriters(ctx context.Context, s *session) (failed []uin
 
 // CheckSeekToEnd returns ErrIncompleteFile in place of the size of an incomplete output. A handle that only writes or that appends gets the size.
 func (h *Handle) CheckSeekToEnd(ctx context.Context) error {
-	if h.options.IsWriteOnly || h.options.IsAppend || !h.inode.mayLimitReads() {
+	if h.options.IsWriteOnly || h.options.IsAppend {
 		return nil
+	} else if err := h.getFailure(); err != nil || !h.inode.mayLimitReads() { // The size can lack the handle's lost writes.
+		return err
 	}
 	s := h.fs.session.Load()
 	if err := h.inode.probeWriters(ctx, s, meta.NewFile); err != nil {

@@ -54,6 +54,7 @@ func (h *Handle) StartWrite(owner uint64) (finish func()) {
 func (h *Handle) IdentifyWriter(owner uint64, readProcessID func() uint32) {
 	h.fs.session.Load().writeOwners.IdentifyWriter(h, owner, func() uint32 {
 		process := readProcessID()
+		h.writerProcess.Store(process)
 		h.inode.completeness.NoteWriterProcess(&h.writer, process)
 		return process
 	})

@@ -15,4 +15,14 @@
 | Fail all reads on that node until an `fsync` has reported the loss | A rerun of a script would need an accept, and backends read on between that `fsync` and their end |
 | Identify the program by its stack address alone | Without address randomization, a restarted server has the same |
 
-L308 stays open for read-only descriptors, and for separately started programs that share state without a lock.
+A second tester (a model) found these in the first version:
+
+| Find | Outcome |
+|---|---|
+| `lseek(SEEK_END)` on the failed descriptor gave the old size, so the writing backend counted 1,067 of 20,000 rows | It gives the descriptor's error. `TestFailedDescriptorGetsNoSizeWithoutItsLostWrites` |
+| One `ENOSPC` without a loss refused all later workers | A close counts only if its incarnation has ended with a buffer |
+| So did a killed holder of a `flock` or OFD lock | Each killed holder is exempt |
+| The opening thread or process had exited | The latest writing process stands for the program |
+| Lost stores to a mapping; a crash and a new mount, which PostgreSQL survives if only a tablespace is on the volume | Open. The watchdog could record the fork roots, as it does for lock holders |
+
+L308 also stays open for read-only descriptors, and for separately started programs that share state without a lock.

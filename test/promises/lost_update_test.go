@@ -14,19 +14,22 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+const ioErrorText = "Input/output error"
+
 // forkingServer forks a worker for each line of its input. The worker opens the file, as a backend of PostgreSQL does.
 const forkingServer = `use Fcntl; $| = 1;
 while ($command = <STDIN>) {
 	next if fork;
 	open(F, "+<", $ARGV[0]) or print("$!\n") and exit;
 	if ($command eq "read\n") { sysread(F, $content, 3); print "$content\n"; exit }
+	flock(F, 2) or die if $command eq "flock and write\n";
 	fcntl(F, F_SETLK, $lock = pack("s s x4 q q x8", F_WRLCK, 0, 0, 1)) or die if $command eq "lock and write\n";
 	syswrite(F, "new"); print "$$\n"; sleep;
 }`
 
-// startForkingServer returns a function that sends a command, and returns the worker's reply.
-func startForkingServer(t *testing.T, path string) (request func(command string) string) {
-	server := exec.Command("perl", "-e", forkingServer, path)
+// startPerlServer returns a function that sends a line to script, and returns its reply.
+func startPerlServer(t *testing.T, script, path string) (request func(command string) string) {
+	server := exec.Command("perl", "-e", script, path)
 	server.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := server.StdinPipe()
 	require.NoError(t, err)
@@ -46,15 +49,15 @@ func startForkingServer(t *testing.T, path string) (request func(command string)
 func TestWorkerOfAForkingServerDoesNotReadWhatALostWriteHadReplaced(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
-	const refusal = "Input/output error"
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	node, servers := cluster.GetNode(0), map[string]func(string) string{}
-	for _, name := range []string{"idle", "exiting", "locked"} {
+	for _, name := range []string{"idle", "exiting", "locked", "flocked"} {
 		testfs.WriteFile(t, cluster.GetMount(0, name), "old")
-		servers[name] = startForkingServer(t, cluster.GetMount(0, name))
+		servers[name] = startPerlServer(t, forkingServer, cluster.GetMount(0, name))
 	}
 	servers["idle"]("write")
 	servers["locked"]("lock and write")
+	servers["flocked"]("flock and write")
 	exitingWorker, err := strconv.Atoi(servers["exiting"]("write"))
 	require.NoError(t, err)
 	node.Pause()
@@ -64,12 +67,30 @@ func TestWorkerOfAForkingServerDoesNotReadWhatALostWriteHadReplaced(t *testing.T
 	testfs.WaitForService(t, cluster.GetMount(0))
 
 	// Periodic writeback can have saved a write before the pause.
-	require.Contains(t, []string{refusal, "new"}, servers["idle"]("read"))
-	require.Contains(t, []string{refusal, "new"}, servers["exiting"]("read"))
+	require.Contains(t, []string{ioErrorText, "new"}, servers["idle"]("read"))
+	require.Contains(t, []string{ioErrorText, "new"}, servers["exiting"]("read"))
 	node.Reload(cluster.GetMount(0))
-	require.Contains(t, []string{refusal, "new"}, servers["idle"]("read"), "after a reload")
-	require.Contains(t, []string{"old", "new"}, servers["locked"]("read"), "a lock holder is killed, so its database recovers as after a crash")
-	require.Contains(t, []string{"old", "new"}, startForkingServer(t, cluster.GetMount(0, "idle"))("read"), "a restarted server")
+	require.Contains(t, []string{ioErrorText, "new"}, servers["idle"]("read"), "after a reload")
+	for _, name := range []string{"locked", "flocked"} {
+		require.Contains(t, []string{"old", "new"}, servers[name]("read"), "%s: the holder is killed, so its program recovers as after a crash", name)
+	}
+	require.Contains(t, []string{"old", "new"}, startPerlServer(t, forkingServer, cluster.GetMount(0, "idle"))("read"), "a restarted server")
 	harness.Run(t, "lost-writes", "accept", cluster.GetMount(1, "exiting")).RequireSuccess(t)
 	require.Contains(t, []string{"old", "new"}, servers["exiting"]("read"), "after an accept")
+}
+
+// PostgreSQL takes the length of a table from lseek, and its pages from memory.
+func TestFailedDescriptorGetsNoSizeWithoutItsLostWrites(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	node, path := cluster.GetNode(0), cluster.GetMount(0, "table")
+	testfs.WriteFile(t, path, "old")
+	request := startPerlServer(t, `$| = 1; open(F, "+<", $ARGV[0]) or die; syswrite(F, "extended"); print sysseek(F, 0, 2) // $!, "\n" while <STDIN>`, path)
+	require.Equal(t, "8", request(""))
+	node.Pause()
+	cluster.Run("fence", node.Name).RequireSuccess(t)
+	node.Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	require.Contains(t, []string{ioErrorText, "8"}, request(""))
 }

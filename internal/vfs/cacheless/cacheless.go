@@ -16,7 +16,7 @@ func (Kernel) InvalidateAttributes(uint64)                    {}
 func (Kernel) InvalidateChildren(uint64)                      {}
 func (Kernel) InvalidateChild(uint64)                         {}
 func (Kernel) InvalidatePages(_, _, _ uint64)                 {}
-func (Kernel) NoteLostUpdate(uint64, uint32)                  {}
+func (Kernel) NoteLostUpdate(uint64, []uint32)                {}
 func (Kernel) NoteLostLocks([]vfs.LostLock)                   {}
 func (Kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 func (Kernel) HoldConnection(uint64, func() bool)             {}

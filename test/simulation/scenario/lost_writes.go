@@ -60,4 +60,4 @@ func (h *history) mayHaveAppendedPastSizeLimit(inode uint64) bool {
 }
 
 // NoteLostUpdate implements vfs.Kernel. No simulated client forks.
-func (*kernel) NoteLostUpdate(uint64, uint32) {}
+func (*kernel) NoteLostUpdate(uint64, []uint32) {}

@@ -136,3 +136,15 @@ func (s *Server) waitForOverdueKill(ctx context.Context, thread uint32) bool {
 	}
 	return false
 }
+
+// waitForHeldCloses precedes the shutdown, which would fail them. A held close has released its mount, and so can have ended the connection.
+func (s *Server) waitForHeldCloses() {
+	if s.closes.heldCount.Load() == 0 && !calltrace.HasStoppedCalls() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), minCloseTimeout)
+	defer cancel()
+	_ = waitForIdleness(ctx, func() bool { // After a timeout, the closes give EIO.
+		return s.isBlocked() || (s.closes.heldCount.Load() == 0 && !calltrace.HasStoppedCalls())
+	})
+}

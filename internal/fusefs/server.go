@@ -162,6 +162,7 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer s.pathCalls.Close()
+	defer s.waitForHeldCloses()
 	go s.operations.warnOfLocalLocks(ctx)
 	go s.publishValidity(ctx)
 	go s.lostLocks.predecessors.Prune(ctx)

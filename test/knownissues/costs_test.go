@@ -1,9 +1,11 @@
 package knownissues
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"runtime"
 	"sync"
 	"testing"
@@ -56,59 +58,72 @@ func TestStartOfAChildCostsLittleForEachOpenOutput(t *testing.T) {
 	require.NoError(t, checkCost("read calls", count, 25*outputCount))
 }
 
-// The other outputs stay open, because the node scans a table of a few hundred descriptors, which costs less than a second commit.
 func TestCloseCostsLittleBesideManyOutputs(t *testing.T) {
 	c := startCluster(t, 1)
-	outputs := c.openOutputs(4 * outputCount)[:outputCount]
+	outputs := c.openOutputs(outputCount)
 	count := c.countReadCalls(func() {
 		for _, output := range outputs {
 			require.NoError(t, output.Close())
 		}
 	})
-	defer c.GetNode(0).Kill() // The other closes are not measured.
-	require.NoError(t, checkCost("read calls", count, 25*outputCount))
+	knownbug.ExpectViolation(t, "E351", symptomCost, checkCost("read calls", count, 25*outputCount))
 }
 
-// checkCostOfEachClose ends 10 of many outputs with closeDescriptor, which must leave the number in use.
-func checkCostOfEachClose(t *testing.T, closeDescriptor func(number int)) error {
+// checkCostOfEachClose has a process with one thread end outputCount outputs by statement, while three times as many stay open.
+func checkCostOfEachClose(t *testing.T, statement string) error {
+	testfs.SkipWithoutPrograms(t, "python3")
 	c := startCluster(t, 1)
-	outputs := c.openOutputs(4 * outputCount)[:10]
-	defer c.GetNode(0).Kill() // The other closes are not measured.
+	job := exec.CommandContext(t.Context(), "python3", "-c", fmt.Sprintf(`
+import os, sys
+outputs = [os.open(f"{sys.argv[1]}/{index}", os.O_WRONLY | os.O_CREAT) for index in range(%d)]
+[os.write(output, b"content") for output in outputs]
+input("x")
+[%s for output in outputs[:%d]]
+input("x")`, 4*outputCount, statement, outputCount), c.GetMount(0))
+	input, inputErr := job.StdinPipe()
+	output, outputErr := job.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, job.Start()))
+	t.Cleanup(func() { _ = job.Wait() }) // The end of the test has killed it.
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(t, err)
 	return checkCost("read calls", c.countReadCalls(func() {
-		for _, output := range outputs {
-			closeDescriptor(int(output.Fd()))
-		}
-	}), 50*len(outputs))
+		_, writeErr := fmt.Fprintln(input)
+		_, readErr := output.Read(make([]byte, 1))
+		require.NoError(t, errors.Join(writeErr, readErr))
+	}), 50*outputCount)
+}
+
+func TestCloseOfASingleThreadCostsLittleBesideManyOutputs(t *testing.T) {
+	require.NoError(t, checkCostOfEachClose(t, "os.close(output)"))
 }
 
 func TestReplacementOfADescriptorCostsLittleBesideManyOutputs(t *testing.T) {
-	require.NoError(t, checkCostOfEachClose(t, func(number int) { require.NoError(t, unix.Dup3(unix.Stdin, number, unix.O_CLOEXEC)) }))
+	require.NoError(t, checkCostOfEachClose(t, "os.dup2(0, output)"))
 }
 
 func TestCloseOfARangeCostsLittleBesideManyOutputs(t *testing.T) {
-	knownbug.ExpectViolation(t, "E420", symptomCost, checkCostOfEachClose(t, func(number int) {
-		require.NoError(t, unix.CloseRange(uint(number), uint(number), 0))
-		require.NoError(t, unix.Dup3(unix.Stdin, number, unix.O_CLOEXEC))
-	}))
+	knownbug.ExpectViolation(t, "E420", symptomCost, checkCostOfEachClose(t, "os.closerange(output, output + 1)"))
 }
 
 func TestCloseCostsLittleBesideManyThreads(t *testing.T) {
 	const threadCount = 200
-	c := startCluster(t, 1)
-	var started sync.WaitGroup
-	started.Add(threadCount)
-	for range threadCount {
-		go func() {
-			runtime.LockOSThread() // The thread ends with the goroutine.
-			started.Done()
-			<-t.Context().Done()
-		}()
-	}
-	started.Wait()
-	output := testfs.OpenFile(t, c.GetMount(0, "output"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
-	testfs.WriteAt(t, output, 0, "content")
-	time.Sleep(time.Second)
-	require.NoError(t, checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2))
+	knownbug.ExpectViolationInAttempts(t, "E352", symptomCost, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 1)
+		var started sync.WaitGroup
+		started.Add(threadCount)
+		for range threadCount {
+			go func() {
+				runtime.LockOSThread() // The thread ends with the goroutine.
+				started.Done()
+				<-t.Context().Done()
+			}()
+		}
+		started.Wait()
+		output := testfs.OpenFile(t, c.GetMount(0, "output"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
+		testfs.WriteAt(t, output, 0, "content")
+		time.Sleep(time.Second)
+		return checkCost("read calls", c.countReadCalls(func() { require.NoError(t, output.Close()) }), threadCount/2)
+	})
 }
 
 // The test compares the node's processor times, which other processes affect little.

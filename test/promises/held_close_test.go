@@ -220,6 +220,31 @@ func TestKilledHeldCloseLeavesTheOutputOfItsChildUnfinished(t *testing.T) {
 	require.ErrorIs(t, err, unix.EIO)
 }
 
+// A hold would let an ignored signal for the closing thread interrupt the calls of others. It would block at the hook.
+func TestCloseBesideAnotherThreadIsNotHeld(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "python3")
+	cluster, hookPath := startClusterWithBlockingHook(t, hook.DuringHeldClose)
+	resumption := time.AfterFunc(testfs.Timeout, func() { _ = os.Remove(hookPath) })
+	for name, script := range map[string]string{
+		"main thread":  `threading.Thread(target=wait_for_end).start(); report(try_close(output))`,
+		"other thread": `threading.Thread(target=lambda: report(try_close(output))).start(); wait_for_end()`,
+	} {
+		require.Equal(t, "done", startCostlyTableJob(t, cluster.GetMount(0, name), script).readReport(t), name)
+	}
+	require.True(t, resumption.Stop(), "a close was held")
+}
+
+func TestHeldCloseSucceedsAfterItHasEndedTheConnection(t *testing.T) {
+	t.Parallel()
+	cluster, job, resume := startHeldClose(t, `subprocess.run(["umount", "--lazy", os.path.dirname(sys.argv[1])], check=True); report(try_close(output))`)
+	time.Sleep(2 * time.Second) // The node would exit meanwhile.
+	resume()
+	require.Equal(t, "done", job.readReport(t))
+	cluster.GetNode(0).WaitForExit()
+	testfs.RequireContent(t, cluster.GetMount(1, "output"), "header")
+}
+
 // The node stays healthy, as it does at a full store.
 func TestKilledCallerOfAStalledHeldCloseExits(t *testing.T) {
 	t.Parallel()
@@ -231,31 +256,19 @@ func TestKilledCallerOfAStalledHeldCloseExits(t *testing.T) {
 	resume()
 }
 
-func TestHeldCloseWithoutAQuorumEndsOnlyWithASignal(t *testing.T) {
+func TestHeldCloseWithoutAQuorumEndsWithASignal(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, 0} {
-		t.Run(fmt.Sprint(int(signal)), func(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
-			script := `os.close(output); report()`
-			if signal == 0 { // exit_group(2) kills the closer, but the parent then expects the output.
-				script = `import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-threading.Thread(target=lambda: (signal.sigwait([signal.SIGUSR1]), os._exit(0))).start(); os.close(output)`
-			}
-			cluster, job, resume := startHeldClose(t, script)
+			cluster, job, resume := startHeldClose(t, `os.close(output); report()`)
 			replica := cluster.GetReplica(0)
 			replica.Pause()
 			resume()
-			if signal == 0 {
-				resumption := time.AfterFunc(7*time.Second, replica.Resume)
-				require.NoError(t, job.Process.Signal(syscall.SIGUSR1))
-				require.NoError(t, job.Wait())
-				require.False(t, resumption.Reset(0), "the job has exited with 0 before its output was finished")
-			} else {
-				resumption := time.AfterFunc(30*time.Second, replica.Resume)
-				require.NoError(t, job.Process.Signal(signal))
-				require.ErrorContains(t, job.Wait(), "signal")
-				require.True(t, resumption.Reset(0), "the closer exited only after the outage")
-			}
+			resumption := time.AfterFunc(30*time.Second, replica.Resume)
+			require.NoError(t, job.Process.Signal(signal))
+			require.ErrorContains(t, job.Wait(), "signal")
+			require.True(t, resumption.Reset(0), "the closer exited only after the outage")
 			testfs.RequireContent(t, cluster.GetMount(1, "output"), "header")
 		})
 	}
@@ -267,15 +280,11 @@ func TestHeldClosesSucceedDuringReloads(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
 	job := startCostlyTableJob(t, cluster.GetMount(0, "output"), `
 results = set()
-def write_files(path):
-    while not os.path.exists(sys.argv[1] + ".end"):
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-        os.write(descriptor, b"record")
-        results.add(try_close(descriptor))
-threads = [threading.Thread(target=write_files, args=(f"{sys.argv[1]}.{index}",)) for index in range(4)]
-[thread.start() for thread in threads]
 os.write(1, b"started\n")
-[thread.join() for thread in threads]
+while not os.path.exists(sys.argv[1] + ".end"):
+    descriptor = os.open(sys.argv[1] + ".other", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    os.write(descriptor, b"record")
+    results.add(try_close(descriptor))
 report(" ".join(results))`)
 	require.Equal(t, "started", job.readReport(t))
 	node := cluster.GetNode(0)

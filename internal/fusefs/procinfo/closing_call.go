@@ -28,14 +28,19 @@ func (r *Reader) ReadClose(ctx context.Context, thread uint32) (call Call, isClo
 }
 
 // ReadUntracedClose is ReadClose for a thread that no process traces. It also accepts dup2(2), which closes one descriptor too.
+//
+// The kernel queues an ignored signal whose target is traced, and wakes another thread for it, whose call then gives EINTR or a short count.
+// So it refuses a process with several threads. The only thread waits, and so starts no other.
 func (r *Reader) ReadUntracedClose(ctx context.Context, thread uint32) (call Call, isClose bool) {
 	const amd64Dup2 = 33
 	call, isKnown := r.readFlushingCall(ctx, thread)
 	if !isKnown || (call.Number != unix.SYS_CLOSE && call.Number != unix.SYS_DUP3 && (call.Number != amd64Dup2 || runtime.GOARCH != "amd64")) {
 		return Call{}, false
 	}
-	tracer, isKnown := r.readField(thread, "status", "TracerPid", "%d")
-	return call, isKnown && tracer == 0
+	status, _ := r.readThreadFile(thread, "status")
+	tracer, isKnown := parseField(status, "TracerPid", "%d")
+	threadCount, _ := parseField(status, "Threads", "%d")
+	return call, isKnown && tracer == 0 && threadCount == 1
 }
 
 // IsStoppedByTracer reports whether thread is in a ptrace stop, which only its tracer or SIGKILL ends.

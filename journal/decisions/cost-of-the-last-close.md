@@ -1,4 +1,4 @@
-Status: open. The search for a file's other descriptors is exact, and most closes replace it where it would cost more than a commit. Below that, it still takes over a tenth of a node's CPU time in the main job.
+Status: open. The search for a file's other descriptors is exact, and a process with one thread avoids it where it would cost more than a commit. Below that, it still takes over a tenth of a node's CPU time in the main job.
 
 # The cost of recognizing a last close
 
@@ -118,6 +118,9 @@ Two exact proofs now replace the search where it is long.
 - **Last:** the RELEASE. The node publishes the writes, attaches with `ptrace`, answers the FLUSH with `EIO`, and looks for the RELEASE once the thread has stopped. It then commits, and writes the real result to the register.
   Without a RELEASE the search decides as before, so a mapping or a child's `O_CLOEXEC` descriptor changes no verdict.
 
+Only a process with one thread is held. At first any was, and a model tester [showed](../bugs/0.7-held-close-regressions.md) that this interrupts the other threads.
+The figures below precede that limit, so those for 1,100 threads no longer hold (E352).
+
 A close is held from 512 descriptors for each running close of its process, because those would share a scan. With a fixed limit, an overload would open more files and then add a commit to each.
 Beside 400 descriptors the scan took 2.07 ms, and a held close beside 600 took 2.08 ms.
 
@@ -169,7 +172,8 @@ It was rejected for other reasons too: each close wakes several more threads, in
 
 ## What is left
 
-A last close below the limit still reads every descriptor, and so does one that cannot be held (E420). On separate machines, the generator has two sockets for each of its 128 workers, and 97% of the search is the listing and reading of its descriptors. These were rejected on paper:
+A last close below the limit still reads every descriptor, and so does one that cannot be held (E351, E420). For E352, a timer that samples the thread ids while outputs are open might keep the cheap search usable; it was not tried.
+On separate machines, the generator has two sockets for each of its 128 workers, and 97% of the search is the listing and reading of its descriptors. These were rejected on paper:
 
 | Option | Verdict |
 |---|---|

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -46,16 +47,46 @@ func pauseProgramLookup(point hook.Name, header *fuse.InHeader) {
 func (s *Server) waitForFirstLookups(ctx context.Context, directory uint64) error {
 	s.operations.renameBroadcastCount.Add(1)
 	for _, thread := range s.lookups.listThreads(directory) {
-		for inspect := s.proc.WatchFunction(thread, "fuse_lookup"); thread != 0 && slices.Contains(s.lookups.listThreads(directory), thread); {
-			nodes := slices.DeleteFunc(append(s.directories.ListAliases(directory), directory), func(node uint64) bool { return !s.directories.HasNode(node) })
-			// The thread does not block between the creation of the inode and that of its dentry. Its stack may be unreadable.
-			lacksInode := slices.ContainsFunc(nodes, func(node uint64) bool { return !s.device.InvalidateInode(node) })
-			if progress := inspect(); len(nodes) == 0 || progress == kernelcall.Finished || (!lacksInode && progress != kernelcall.Runnable) {
-				break
-			} else if err := wait.Sleep(ctx, dcache.PollInterval); err != nil {
-				return err
-			}
+		if thread == 0 { // The node cannot inspect this caller.
+			continue
+		} else if err := s.waitForLookupOfThread(ctx, thread, directory); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (s *Server) waitForLookupOfThread(ctx context.Context, thread uint32, directory uint64) error {
+	var unlocked <-chan struct{}
+	for inspect := s.proc.WatchFunction(thread, "fuse_lookup"); slices.Contains(s.lookups.listThreads(directory), thread); {
+		nodes := slices.DeleteFunc(append(s.directories.ListAliases(directory), directory), func(node uint64) bool { return !s.directories.HasNode(node) })
+		hasInodes := !slices.ContainsFunc(nodes, func(node uint64) bool { return !s.device.InvalidateInode(node) })
+		// The thread does not block between the creation of the inode and that of its dentry. Its stack may be unreadable.
+		if progress := inspect(); len(nodes) == 0 || progress == kernelcall.Finished || (hasInodes && progress != kernelcall.Runnable) {
+			return nil
+		} else if hasInodes && unlocked == nil { // /proc does not show where a busy or starved thread is.
+			unlocked = s.passParentLocks(nodes)
+		}
+		select {
+		case <-unlocked:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(dcache.PollInterval):
+		}
+	}
+	return nil
+}
+
+// passParentLocks closes its result once the kernel has granted the lock of each node's parent, which a lookup holds until it has its dentry.
+// The notification takes that lock, and has no effect, because no dentry has the name.
+func (s *Server) passParentLocks(nodes []uint64) <-chan struct{} {
+	unlocked := make(chan struct{})
+	go func() {
+		defer close(unlocked)
+		for _, node := range nodes {
+			s.device.ExpireName(s.directories.GetEntry(node).Parent, "/")
+		}
+	}()
+	return unlocked
 }

@@ -143,6 +143,8 @@ which members have read or written one of its entries (package `readers`). The c
 Everything else has no report, and reaches all members as before: etcd, a lost reply, an adopted key, an evicted page, a fourth reader, and a client without a member, such as `fsck`.
 The sender's own key is still part of the commit, because the report arrives after it. L400 is what remains. A silent reader could be skipped instead of fenced in `lock.Manager.Broadcast`, whichever list it has.
 
+A tester showed that the rule for a rejoin or reload is wide: after a rolling reload, an earlier directory reaches every node that reloaded later. The id of each mount's first incarnation in its member record would narrow that; it is not built.
+
 The first draft repeated a read only if it had itself added its member. That misses a slow read whose member a later one has added. It also counted only reads, and took the term's own leader for the only server of reads.
 
 The history test makes targeted broadcasts (12 of 36 in one run of 25 s), but its checker passes without their delivery, because each of its reads looks the path up.

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // The broadcast of a rename arrives while the first lookup of the old name has yet to register its result, or to send it.
@@ -44,4 +46,25 @@ func TestRenameThatOvertakesALookupLeavesNoOldPath(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After the lookup of its failed mkdir, the holder sends no request, does not block, and spends almost no time in user mode.
+func TestRenameDoesNotWaitForABusyHolder(t *testing.T) {
+	testfs.SkipWithoutPrograms(t, "perl")
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	renamer, holder := c.nodes[0], c.nodes[1]
+	require.NoError(t, os.Mkdir(renamer.getPath("old"), 0o755))
+	const script = `open(R, "</dev/urandom") && sysopen(D, $ARGV[0], $ARGV[1]) or die; mkdir $ARGV[0]; syswrite(STDOUT, fileno(D)); sysread(R, $b, 1 << 26) while 1`
+	process := harness.StartProgram(t, nil, "perl", "-e", script, holder.getPath("old"), fmt.Sprint(unix.O_PATH))
+	harness.WaitUntil(t, "the holder has opened the directory", func() bool { return process.ReadLog() != "" })
+	rename := startCall(func() error { return unix.Rename(renamer.getPath("old"), renamer.getPath("new")) })
+	hasReturned := rename.hasReturned(20 * time.Second)
+	path, err := os.Readlink(fmt.Sprint("/proc/", process.PID, "/fd/", process.ReadLog()))
+	process.Kill()
+	require.NoError(t, errors.Join(err, rename.wait()))
+	require.True(t, hasReturned, "the rename waits for the holder")
+	require.Equal(t, holder.getPath("new"), path)
 }

@@ -83,17 +83,22 @@ func TestKernelFollowsADirectoryFromBeforeAChangeOfIncarnationOrLeader(t *testin
 
 func TestFirstRenameOfADirectoryReadsNoBroadcastKeys(t *testing.T) {
 	t.Parallel()
-	const directoryCount = 200
+	const directoryCount, batchSize = 200, 10
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: "builtin"})
 	parent := testfs.MakeDirectory(t, cluster.GetMount(0, "job"))
 	var readCounts [2]float64
-	for index := range directoryCount {
-		path := testfs.MakeDirectory(t, fmt.Sprint(parent, "/", index))
+	for range directoryCount / batchSize { // The node remembers a directory only for a limited time.
+		paths := make([]string, batchSize)
+		for index := range paths {
+			paths[index] = testfs.MakeDirectory(t, parent+"/"+fmt.Sprint(rand.Uint64()))
+		}
 		for step := range readCounts {
 			readCounts[step] += measureCounter(t, cluster, 0, "leasefs_store_read_duration_seconds_count", func() {
-				require.NoError(t, unix.Rename(path, path+"+"))
+				for index, path := range paths {
+					paths[index] += "+"
+					require.NoError(t, unix.Rename(path, paths[index]))
+				}
 			})
-			path += "+"
 		}
 	}
 	require.Less(t, readCounts[0], readCounts[1]-directoryCount/2)

@@ -1,6 +1,6 @@
 Status: current.
 
-# What the fixes of 0.7.0 cost the main job
+# The main job in 0.7.0
 
 One 32-core VM that ran nothing else. Both commits ran alternately:
 
@@ -27,3 +27,30 @@ One machine has no network queue and no unequal hosts, so it cannot answer these
 1. Does the leader's pacing still gain anything at 5,000, 11,000 and 15,000 files/s, and which interval is best? Do commits under a directory's lock gain by skipping it?
 2. What limits the slowest nodes at the peak: their single processor, the directory's lock, or the disk path?
 3. Afterwards, with 40 million files: does the peak hold, where is saturation, and what do directory renames, a leader's death and a catch-up cost, alternately with 2a018fa4?
+
+## Answers
+
+[The tables](where-the-time-goes.md#7b06ac36-with-four-cores) answer the first two. For the third, 2a018fa4 filled one volume, and each version got a copy. 0e45147b and 2a018fa4 then alternated three times on the same VMs;
+[the manual](../docs/performance.md#separate-machines) has those runs. Later commits removed the NBD server's cached read, and changed held closes and the wait for a first lookup. On one machine, the main job's figure is of 2addd3f9.
+
+| Mean of a run | 0e45147b | 2a018fa4 |
+|---|---|---|
+| Saturated: the nodes' steal time, % | 6; 14; 7 | 11; 10; 10 |
+| Saturated: a node's CPU time for each file, ms | 1.54; 1.64; 1.51 | 1.85; 1.97; 1.93 |
+| The same with two cores | 1.49; 1.47; 1.55 | 1.48; 1.59; 1.52 |
+| Peak: the nodes' steal time, % | 8; 13; 7 | 12; 8; 9 |
+| Peak: nodes that missed an arrival | 5; 6; 3 | 2; 1; 6 |
+| Peak: writer p50, ms; p99, s | 48; 53; 44 and 7; 57; 50 | 46; 45; 49 and 12; 52; 56 |
+| Peak: the send interval, ms | 10.8; 9.5; 8.4 | 8.2; 8.2; 8.1 |
+
+The first saturated run of each version overlapped the snapshot of a replica that had fallen behind during the filling. The longer interval is probably a cost of counting the packets of a starved leader.
+
+| One run each | 0e45147b | 2a018fa4 |
+|---|---|---|
+| 12,000 offered without deletes, after 40 s, so with access times: writer p50; p99, ms | 31; 171 | 34; 1,729, overloaded |
+| Task directories, 128 workers, files/s | 29,552 | 30,014 |
+| The leader is killed at the peak: files in the worst second | 11,692 | 10,264 |
+| The median node's writer p99 in those 40 s, ms | 1,311, on a successor with 16% steal until it handed over | 454 |
+| The leader is killed and emptied at 11,000 offered: files in the worst second of its catch-up | 10,205; the snapshot took 47 s | 2,167; two snapshots, and 26 s below 8,000 |
+
+Three runs of 0e45147b had errors that the schedule caused. It ended the timed job after 92 s, whose two slowest nodes still ran when the next load connected to them. And it stopped the servers while those nodes drained the catch-up's load.

@@ -164,12 +164,32 @@ These variants were switched every 2 to 4 s on all nodes at once, in saturated r
 | On the six slowest nodes: an idle-priority loop on each core | 17.5; 19.2 | Steal falls from 44 to 17%, and nothing is faster |
 | There: the node and the load share two cores; one core | 17.5; 17.0; 16.7 | No gain |
 
+## 0e45147b, with four cores
+
+The job of the first table on 40 million files, in one run without a wrong answer. [Alternating runs](measurements-0.7.md#answers) show no gain over 2a018fa4, which also populated the volume.
+
+| Phase | Limit | Half | 90% | Last | Long tail | Nodes until 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Populate | | 257 s | 263 s | 267 s | 4 s | Not analyzed | |
+| Mount | | 2.7 s | 3.2 s | 3.8 s | 0.6 s | Too short to sample | |
+| Publish | 8.3 s | 36 s | 43 s | Over 91 s | Over 48 s | leasefs 18%, the load 9%, sending 9%, steal 6%, idle 55% | Two machines with 61 and 62% steal, which were stopped at 7,024 and 12,798 of 15,000 files. All others had finished after 48 s |
+
+| Single requests, ms | Typical | Slowest 1% | Slowest |
+|---|---|---|---|
+| Create, write and close | 48 | 223 | 11,796 |
+| Read on another node | 18 | 156 | 5,997 |
+| Delete | 24 | 272 | 9,241 |
+
+Of a node's 48 threads, 11.6 waited for the node in `open`, 10.6 in `unlink` and `rename`, 6.4 in `close`, 2.0 in `read`, 5.8 for a directory's lock and 2.0 for a CPU.
+A commit took 3.3 + 7.7 ms, of which 3.8 in the leader, a store read 3.6 + 3.7, and a disk request 6.2. The leader was 45% idle, and so were the disk servers.
+
 ## What stands in the way
 
-The job takes nine times its limit until 90%, and sixteen times until the end. [Alternating runs](measurements-0.6.md#the-last-comparisons) show no gain over 0.5.0.
+The job takes five times its limit until 90%, and over eleven times until the end.
 
-1. **The tail is slow machines, and the job cannot move their work.** The fastest node published 380 files/s and the slowest 111, with 11% of its CPU idle. A file still costs about 2 ms of CPU time in leasefs,
-   over half of it in the kernel, for 29 FUSE requests. `leasefs exec` could not take over opens or changes [exactly](decisions/exec.md), and directories have [no safe timeout](decisions/kernel-requests.md).
-2. **The others wait for the store six times for each file.** A commit took 2.7 + 9.0 ms and a read 3.3 + 5.1, against floors of 4.7 and 2.0, because the leader's network is full at 17,000 packets/s.
-   Several Raft groups would divide those packets. They are not built.
-3. **Behind those is the directory's lock,** at about 470 files/s for each node. [No exact way around it](decisions/unlinks-of-one-directory.md) was found.
+1. **The peak fails on one to six hosts, whose cores are withheld.** At 60% steal a store read takes 16 to 26 ms, and a node publishes 43 to 133 of its 312 files/s. The job cannot move their work.
+   Their limit is the serial wake-ups of 29 FUSE requests, above all under a directory's lock. `leasefs exec` could not take over opens or changes [exactly](decisions/exec.md), and directories have [no safe timeout](decisions/kernel-requests.md).
+2. **Saturation is the directory's lock times the commit.** With an UNLINK of 8.6 ms the fastest node reached 564 files/s, and all together 24,046. Without shared directories they reach 29,552.
+   [No exact way around that lock](decisions/unlinks-of-one-directory.md) was found, and neither pacing nor [the store's side](decisions/store-side-of-the-peak.md) shortens the commit.
+3. **Behind that is the leader's execution,** at 17 ms for a write. Several Raft groups would divide it. They are not built.
+4. **On one machine it is the nodes' CPU time:** [2.2 ms and 159 system calls for each file](decisions/cpu-time-of-a-file.md), against 102 in 0.4.0.

@@ -46,11 +46,11 @@ func (f *File) NoteWritingProcess(w *Writer, isLockHolder bool) {
 	})
 }
 
-// HasUnlockedWriter reports whether a process without an fcntl lock has written through w.
+// HasUnlockedWriter reports whether a process without an fcntl lock has written through w, which has never requested a lock itself.
 func (f *File) HasUnlockedWriter(w *Writer) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return w.hasUnlockedWriter
+	return w.hasUnlockedWriter && !w.hasRequestedLock
 }
 
 // hasOnlyLockHolders reports whether a handle is unfinished, and a fence would kill each process that has written through one.

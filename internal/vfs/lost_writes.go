@@ -39,7 +39,7 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 	reportFailedPublication(n, cause)
 }
 
-// reportLostUpdate omits the holders of fcntl locks: a fence kills them, so their database recovers as after a crash.
+// reportLostUpdate omits the holders of locks: a fence kills them, so their database recovers as after a crash.
 func (h *Handle) reportLostUpdate() {
 	if h.allowsWritableMapping() && h.HasChangedFile() && h.inode.completeness.HasUnlockedWriter(&h.writer) {
 		h.fs.config.Kernel.NoteLostUpdate(h.inode.GetNumber(), []uint32{h.writerProcess.Load(), h.options.PID})

@@ -66,9 +66,9 @@ func (s *Server) runRequestBetweenSizeRaises(cancel <-chan struct{}, e *exchange
 	for {
 		raiseCount := s.noteSizeRaises()
 		status := s.runRequest(cancel, e)
-		if handle, usesSize := findSizeUse(e); !usesSize || !status.Ok() || s.state == nil {
+		if handle, seekThread, usesSize := findSizeUse(e); !usesSize || !status.Ok() || s.state == nil {
 			return status, nil
-		} else if s.state.TryStartSizeReply(handle, raiseCount) {
+		} else if s.state.TryStartSizeReply(handle, raiseCount, seekThread) {
 			return status, new(handle)
 		} else if err := s.waitForSizeRaise(interruption(cancel)); err != nil {
 			return toStatus(err), nil
@@ -77,16 +77,16 @@ func (s *Server) runRequestBetweenSizeRaises(cancel <-chan struct{}, e *exchange
 }
 
 // findSizeUse reports whether e is a short page fill or the GETATTR of a seek.
-func findSizeUse(e *exchange) (handle uint64, usesSize bool) {
+func findSizeUse(e *exchange) (handle uint64, seekThread uint32, usesSize bool) {
 	switch e.request.GetHeader().Opcode {
 	case transport.OpRead:
 		in := transport.CastPrefix[fuse.ReadIn](e.request)
-		return in.Fh, in.ReadFlags&fuse.READ_LOCKOWNER == 0 && len(e.content) < int(in.Size)
+		return in.Fh, 0, in.ReadFlags&fuse.READ_LOCKOWNER == 0 && len(e.content) < int(in.Size)
 	case transport.OpGetAttributes:
 		in := transport.CastPrefix[fuse.GetAttrIn](e.request)
-		return in.Fh(), in.Flags()&fuse.FUSE_GETATTR_FH != 0
+		return in.Fh(), in.Pid, in.Flags()&fuse.FUSE_GETATTR_FH != 0
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // lowerSizeForWriter follows the registration of a writable file, after which the watchdog starts no raise of its size.

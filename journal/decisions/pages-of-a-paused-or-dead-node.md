@@ -43,7 +43,7 @@ The watchdog also raises the size 1 s after the validity has lapsed, and the nod
 | Use | Rule |
 |---|---|
 | The zeros after a short fill, which a splice would return | The watchdog drops the last page first. The node repeats a short fill that a raise has overlapped |
-| `SEEK_END` | The node repeats its GETATTR likewise. Each side writes its step to the state file before it reads the other's, and the watchdog omits a file with such a reply in the last second |
+| `SEEK_END` | The node repeats its GETATTR likewise. Each side writes its step to the state file before it reads the other's, and the watchdog omits a file with such a reply in the last second, or [whose caller has not run since](../bugs/0.7-seek-returns-a-raised-size.md) |
 | The position of an append | Files with a writable handle are omitted. A later writable `open` first lowers the size |
 
 ## What remains

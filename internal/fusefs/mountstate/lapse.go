@@ -1,5 +1,7 @@
 package mountstate
 
+import "cmp"
+
 // The watchdog raises the kernel's size of files while the node's validity has lapsed. The kernel pads a short page fill with zeros up to that
 // size, and SEEK_END and an append take their position from it. So each side announces its step before it reads the other's.
 
@@ -16,13 +18,22 @@ func (s *State) FinishSizeRaise() {
 	}
 }
 
-// A slot's sizeReplies has the number of started replies above that of the running ones. It outlasts the handle, whose release can overtake a FinishSizeReply.
-const startedSizeReply = 1 << 32
+// A slot's sizeReplies has, from its lowest bit, the number of running replies, that of the started ones modulo 2^24, and the thread of the last
+// seek. It outlasts the handle, whose release can overtake a FinishSizeReply.
+const (
+	startedSizeReply = 1 << 16
+	seekThreadUnit   = 1 << 40
+)
 
 // TryStartSizeReply precedes a reply after which the kernel uses its size of the file of handle. It reports false if a raise has overlapped the
-// request, which has begun at raiseCount. Otherwise FinishSizeReply must follow the reply.
-func (s *State) TryStartSizeReply(handle, raiseCount uint64) bool {
-	if s.shared.slots[handle].sizeReplies.Add(startedSizeReply + 1); raiseCount%2 == 1 || s.GetSizeRaiseCount() != raiseCount {
+// request, which has begun at raiseCount. Otherwise FinishSizeReply must follow the reply. seekThread is 0 for a page fill.
+func (s *State) TryStartSizeReply(handle, raiseCount uint64, seekThread uint32) bool {
+	for replies, isStored := &s.shared.slots[handle].sizeReplies, false; !isStored; {
+		old := replies.Load()
+		thread := cmp.Or(uint64(seekThread), old/seekThreadUnit)
+		isStored = replies.CompareAndSwap(old, thread*seekThreadUnit+(old+startedSizeReply+1)%seekThreadUnit)
+	}
+	if raiseCount%2 == 1 || s.GetSizeRaiseCount() != raiseCount {
 		s.FinishSizeReply(handle)
 		return false
 	}
@@ -34,8 +45,14 @@ func (s *State) FinishSizeReply(handle uint64) { s.shared.slots[handle].sizeRepl
 
 // HasSizeReplySince reports whether such a reply for f has run at any time since the listing of earlier, which can be another file.
 func (f File) HasSizeReplySince(earlier File) bool {
-	return f.serial != earlier.serial || f.sizeReplies != earlier.sizeReplies || f.sizeReplies%startedSizeReply != 0
+	return f.serial != earlier.serial || f.sizeReplies != earlier.sizeReplies || f.HasRunningSizeReply()
 }
+
+// HasRunningSizeReply reports whether the node may still write such a reply for f.
+func (f File) HasRunningSizeReply() bool { return f.sizeReplies%startedSizeReply != 0 }
+
+// GetSeekThread returns the last thread whose seek to the end of f was answered, or 0. The kernel's lock of the file serializes those seeks.
+func (f File) GetSeekThread() uint32 { return uint32(f.sizeReplies / seekThreadUnit) }
 
 // NoteFreeze precedes the watchdog's stop of a thread, which interrupts that thread's request without a signal.
 func (s *State) NoteFreeze(isRunning bool) { s.shared.isFreezing.Store(isRunning) }

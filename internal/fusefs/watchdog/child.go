@@ -28,8 +28,6 @@ const (
 	// takeoverTimeout lets the next node mount while the takeover continues, and held requests proceed if that has stalled. That node
 	// takes the locks whose holders may be left from the state.
 	takeoverTimeout = 3 * time.Second
-	// sizeIncrement leaves the result of FIONREAD unchanged, which has 32 bits.
-	sizeIncrement = 1 << 32
 )
 
 // The child is the node's own executable, which can be a test.
@@ -214,14 +212,3 @@ func (c *child) HasEnded() bool { return c.connection.HasEnded() }
 
 // HasRequestsOfExitedCallers implements lockholder.Connection.
 func (*child) HasRequestsOfExitedCallers() bool { return false }
-
-// raiseSizes makes copy_file_range, splice and asynchronous reads send a request, which fails, where they would report the end of the
-// file at the kernel's old size.
-func (c *child) raiseSizes(inodes map[uint64]bool) {
-	if c.HasEnded() {
-		return
-	}
-	for inode, size := range c.readKernelSizes(inodes, func() bool { return true }) {
-		c.connection.RaiseSize(inode, size+sizeIncrement)
-	}
-}

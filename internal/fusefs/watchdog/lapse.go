@@ -17,7 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// sizeUseTime lets a caller that has got its reply read the kernel's size. A lease outlasts the validity by 3 s.
+// sizeUseTime lets a caller that has got a short page fill read the kernel's size. A lease outlasts the validity by 3 s.
 const sizeUseTime = time.Second
 
 // maxSearchedOpeners bounds the searches of openers that precede one of all processes. Many can be threads of one process.
@@ -103,7 +103,9 @@ func (c *child) raiseReadOnlySizes(isNeeded func() bool) {
 	isRaised := map[uint64]bool{}
 	for earlier := c.state.ListFiles(); len(earlier) > 0; {
 		time.Sleep(sizeUseTime)
-		inodes := listRaisableInodes(earlier, c.state.ListFiles())
+		files := c.state.ListFiles()
+		inodes := listRaisableInodes(earlier, files)
+		omitRunningSeeks(inodes, files)
 		if maps.DeleteFunc(inodes, func(inode uint64, _ bool) bool { return isRaised[inode] }); !isNeeded() {
 			return
 		} else if sizes := c.readKernelSizes(inodes, isNeeded); len(sizes) > 0 && isNeeded() {

@@ -54,3 +54,16 @@ Three cold runs of `go test -short ./...` on two cores, without a C compiler, pa
 
 In a run on four cores, compiling took 349 s of 655 s of CPU time, linking 67 s and vetting 64 s. So omitting more tests gains little.
 The load hid any gain of `-vet=off`, and the README does not use it.
+
+## An oversubscribed host
+
+CI failed 37 of 2,068 tests in 2,812 s, on a host that took about half of the CPU time. Five were simulations that reached their timeout at nice 19. Steal time depends on the machine's own load,
+so work at a low priority does harm: it keeps every CPU busy, and the host ignores priorities. Busy loops for 3 s on 32 CPUs:
+
+| Loops | 4 | 8 | 16 | 24 | 32 |
+|---|---|---|---|---|---|
+| Steal time in cores | 0.02 | 0.1 | 0.7 | 3.2 | 7.5 |
+| Longest stop of a loop | 3 ms | 11 ms | 18 ms | 70 ms | 126 ms |
+
+So the guests and linters now end before the other tests start, the simulations run last and one at a time, and the budget grows from 8 cores only while steal time is under 10%.
+The timeout for a hung guest went from 15 to 30 minutes of the host's time; the tests inside count instructions, and keep their limits.

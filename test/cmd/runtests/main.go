@@ -6,7 +6,8 @@
 // publish the buffered writes of another, and block on its stopped nodes.
 //
 // Tests start longest first, while the sum of their expected CPU use fits the budget: a cluster that is starved of
-// CPU time loses its leases and elections. No test is retried. A skip that skips.txt does not list is a failure.
+// CPU time loses its leases and elections. Steal time lowers the budget. No test is retried.
+// A skip that skips.txt does not list is a failure.
 package main
 
 import (
@@ -21,9 +22,11 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/store/slowness"
 )
 
-// budgetShare is the default share of the CPUs that tests may use on average. The rest absorbs bursts and steal time.
+// budgetShare is the default share of the CPUs that tests may use on average. The rest absorbs bursts.
 const budgetShare = 0.625
 
 type options struct {
@@ -111,7 +114,9 @@ func runTests(ctx context.Context, o options) error {
 		len(packages), time.Since(startTime).Seconds(), len(jobs), o.budgetCores, o.logDirectory)
 
 	summary := &report{output: os.Stdout, allowedSkips: allowedSkips, isVerbose: o.isVerbose}
-	scheduleJobs(ctx, jobs, o.budgetCores, func(j job) { summary.addResult(runJob(ctx, j, environment, o)) })
+	budget := newBudget(o.budgetCores, slowness.ReadCPUTimes)
+	scheduleJobs(ctx, jobs, budget.getCores, func(j job) { summary.addResult(runJob(ctx, j, environment, o)) })
+	fmt.Println(budget)
 	err = errors.Join(summary.printSummary(time.Since(startTime)), context.Cause(ctx))
 	if o.recordsCosts {
 		costs.update(summary.results, o.runPattern == "" && ctx.Err() == nil)

@@ -57,12 +57,8 @@ func runSupervisor(ctx context.Context, j job, environment []string, o options) 
 		return cost{}, err
 	}
 	defer log.Close()
-	arguments := []string{superviseArgument}
-	if j.isBackground() {
-		arguments = append(arguments, "nice", "-n", "19")
-	}
-	arguments = append(arguments, j.testPackage.binary, "-test.v", "-test.paniconexit0", "-test.run="+j.runPattern,
-		fmt.Sprint("-test.timeout=", o.timeout), fmt.Sprint("-test.parallel=", min((runtime.NumCPU()+1)/2, maxParallelSubtests)))
+	arguments := []string{superviseArgument, j.testPackage.binary, "-test.v", "-test.paniconexit0", "-test.run=" + j.runPattern,
+		fmt.Sprint("-test.timeout=", o.timeout), fmt.Sprint("-test.parallel=", min((runtime.NumCPU()+1)/2, maxParallelSubtests))}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout+exitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, executable, append(arguments, o.testArguments...)...)

@@ -19,6 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/store/slowness"
 )
 
 func TestJobsStartLongestFirstWithinTheBudget(t *testing.T) {
@@ -30,15 +32,32 @@ func TestJobsStartLongestFirstWithinTheBudget(t *testing.T) {
 		startTime, startSeconds := time.Now(), map[string]float64{}
 		scheduleJobs(t.Context(), []job{
 			newJob("a", "short", 1, 2), newJob("a", "idle", 5, 0), newJob("a", "wide", 30, 100), newJob("a", "long", 20, 2),
-			newJob(backgroundPackage, "background", 40, 100),
-		}, 4, func(j job) {
+			newJob(exclusivePackage, "exclusive", 40, 100), newJob(exclusivePackage, "last", 2, 100),
+		}, func() float64 { return 4 }, func(j job) {
 			mutex.Lock()
 			startSeconds[j.testName] = time.Since(startTime).Seconds()
 			mutex.Unlock()
 			time.Sleep(time.Duration(j.expectedCost.seconds) * time.Second)
 		})
-		require.Equal(t, map[string]float64{"background": 0, "wide": 0, "long": 0, "idle": 20, "short": 25}, startSeconds)
-		require.Equal(t, 40*time.Second, time.Since(startTime))
+		require.Equal(t, map[string]float64{"wide": 0, "long": 0, "idle": 20, "short": 25, "exclusive": 30, "last": 70}, startSeconds)
+		require.Equal(t, 72*time.Second, time.Since(startTime))
+	})
+}
+
+func TestBudgetFollowsStealTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var times slowness.CPUTimes
+		b := newBudget(20, func() (slowness.CPUTimes, error) { return times, nil })
+		runForTwoMinutes := func(stealRatio float64) (cores float64) {
+			for range 60 {
+				time.Sleep(budgetInterval)
+				times.Busy += 10 * budgetInterval
+				times.Steal += time.Duration(stealRatio * float64(10*budgetInterval))
+				cores = b.getCores()
+			}
+			return cores
+		}
+		require.Equal(t, []float64{20, 8, 20}, []float64{runForTwoMinutes(0.05), runForTwoMinutes(1), runForTwoMinutes(0)})
 	})
 }
 

@@ -8,14 +8,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 )
 
-// backgroundPackage runs on a simulated clock and starts a worker on each CPU. Its tests run at the lowest priority
-// and outside the budget, so they use the time that the others leave.
-const backgroundPackage = "test/simulation"
+// exclusivePackage runs on a simulated clock and starts a worker on each CPU. Its tests run last, one at a time. A low
+// priority would not protect the others, because the host of a virtual machine ignores it.
+const exclusivePackage = "test/simulation"
 
 // minJobCores limits the number of mostly idle tests that run at once, whose bursts and disk syncs can coincide.
 const minJobCores = 0.5
@@ -33,7 +33,7 @@ type job struct {
 	expectedCost cost
 }
 
-func (j job) isBackground() bool { return j.packageName == backgroundPackage }
+func (j job) isExclusive() bool { return j.packageName == exclusivePackage }
 
 // listJobs asks each test binary for the tests that o selects.
 func listJobs(ctx context.Context, packages []*testPackage, costs costTable, o options) ([]job, error) {
@@ -79,29 +79,34 @@ func listJobs(ctx context.Context, packages []*testPackage, costs costTable, o o
 }
 
 // scheduleJobs calls run once for each job, and returns when all calls have. It starts them longest first, each
-// once it fits budgetCores, and starts none after the end of ctx. No job counts as more than half of the budget, so that
-// none waits for all others to end.
-func scheduleJobs(ctx context.Context, jobs []job, budgetCores float64, run func(job)) {
+// once it fits the cores of getBudget, and starts none after the end of ctx. No job counts as more than half of the budget,
+// so that none waits for all others to end.
+func scheduleJobs(ctx context.Context, jobs []job, getBudget func() float64, run func(job)) {
+	jobs = slices.SortedStableFunc(slices.Values(jobs), func(a, b job) int { return cmp.Compare(b.expectedCost.seconds, a.expectedCost.seconds) })
 	var running sync.WaitGroup
-	defer running.Wait()
-	var waiting []job
+	usedMillicores, freedMillicores := 0, make(chan int, len(jobs))
 	for _, j := range jobs {
-		if j.isBackground() {
-			running.Go(func() { run(j) })
-		} else {
-			waiting = append(waiting, j)
+		for !j.isExclusive() && ctx.Err() == nil {
+			budgetCores := getBudget()
+			if millicores := int(1000 * min(max(j.expectedCost.cores, minJobCores), budgetCores/2)); usedMillicores+millicores <= int(1000*budgetCores) {
+				usedMillicores += millicores
+				running.Go(func() {
+					run(j)
+					freedMillicores <- millicores
+				})
+				break
+			}
+			select {
+			case millicores := <-freedMillicores:
+				usedMillicores -= millicores
+			case <-time.After(budgetInterval):
+			}
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b job) int { return cmp.Compare(b.expectedCost.seconds, a.expectedCost.seconds) })
-	budget := semaphore.NewWeighted(int64(budgetCores * 1000))
-	for _, j := range waiting {
-		millicores := int64(1000 * min(max(j.expectedCost.cores, minJobCores), budgetCores/2))
-		if budget.Acquire(ctx, millicores) != nil {
-			return
-		}
-		running.Go(func() {
-			defer budget.Release(millicores)
+	running.Wait()
+	for _, j := range jobs {
+		if j.isExclusive() && ctx.Err() == nil {
 			run(j)
-		})
+		}
 	}
 }

@@ -131,6 +131,14 @@ func (c *Committer) DeferRelease(operation *Operation) {
 	})
 }
 
+// CountCommits returns the number of transactions that the store has accepted.
+func (c *Committer) CountCommits() (commitCount uint64) {
+	for _, l := range c.lanes {
+		commitCount += l.commitCount.Load()
+	}
+	return commitCount
+}
+
 // Wait returns once the context has ended and every operation has completed.
 func (c *Committer) Wait() { c.running.Wait() }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -39,6 +40,7 @@ type lane struct {
 	// leaseDuration is that of the read leases which the last batch has got, or 0.
 	leaseDuration time.Duration
 	formerHolders *readlease.Holders
+	commitCount   atomic.Uint64
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
@@ -65,6 +67,8 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 		l.onFenced()
 	} else if err != nil {
 		slog.Error("the key store rejected a transaction", "error", err)
+	} else {
+		l.commitCount.Add(1)
 	}
 	holder.writes.End(&l.writtenKeys)
 	latency := wait.GetMonotonicTime() - start

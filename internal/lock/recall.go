@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// recallDeadline is how long a live member may ignore a recall. Only the time waited between
-	// answered reads counts, so an outage of the store or a pause of the waiter evicts nobody.
+	// recallDeadline is how long a live member may ignore a recall. Only the time waited between answered reads
+	// counts, and at most maxCommitGap for each of the waiter's commits.
+	// So a store that cannot commit the release, or a pause of the waiter, evicts nobody.
 	recallDeadline      = 30 * time.Second
+	maxCommitGap        = membership.ValidityWindow
 	extensionInterval   = 2 * time.Second
 	wakeUpSweepInterval = 5 * time.Second
 )
@@ -40,7 +42,7 @@ func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() b
 		return m.sweepWakeUps(ctx)
 	})
 	incarnation.Repeat("extend recalls", extensionInterval, func(ctx context.Context) error {
-		if !isDelayed() && !incarnation.IsInDiskOutageGrace() {
+		if !isDelayed() && !incarnation.IsInDiskOutageGrace(ctx) {
 			return nil
 		}
 		return extendRecalls(ctx, incarnation)
@@ -129,8 +131,20 @@ func (p *position) waitForHolders(ctx context.Context, holders []uint64) error {
 		timeout = min(timeout, p.getTimeUntilExpiry())
 	}
 	err := q.listener.waitForWakeUp(ctx, timeout, holders)
-	p.stalledFor += min(timeout, q.incarnation.Now()-start)
+	p.addStallTime(min(timeout, q.incarnation.Now()-start))
 	return err
+}
+
+// addStallTime adds elapsed to stalledFor once this member has committed again. An idle member commits an empty operation for that.
+func (p *position) addStallTime(elapsed time.Duration) {
+	committer := p.queue.incarnation.Committer
+	p.timeSinceCommit += elapsed
+	if commitCount := committer.CountCommits(); commitCount != p.commitCount {
+		p.stalledFor += min(p.timeSinceCommit, maxCommitGap)
+		p.commitCount, p.timeSinceCommit = commitCount, 0
+	} else if p.timeSinceCommit >= maxCommitGap/2 && p.timeSinceCommit < maxCommitGap {
+		committer.Defer(&kv.Operation{}, nil)
+	}
 }
 
 // evictUnlessExtended evicts holder unless it has extended its recall since the last call. It evicts nobody while this

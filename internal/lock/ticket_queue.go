@@ -49,6 +49,9 @@ type position struct {
 	// stalledFor is the time spent waiting for recalledHolders.
 	recalledHolders []uint64
 	stalledFor      time.Duration
+	// timeSinceCommit has been spent waiting since kv.Committer.CountCommits reached commitCount, and is not yet in stalledFor.
+	commitCount     uint64
+	timeSinceCommit time.Duration
 	// hasDiskOutage is set if this member could not write at the last deadline of a recall.
 	hasDiskOutage bool
 }

@@ -2,7 +2,9 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
@@ -14,6 +16,8 @@ const (
 	DiskOutageGrace = 2 * time.Minute
 	// diskProbeTimeout is how long ProbeDisk waits.
 	diskProbeTimeout = 2 * time.Second
+	// refusalTimeout is how long a refused write counts as current. It covers the retries of a publication.
+	refusalTimeout = 10 * time.Second
 )
 
 // writeTracked is Writer.Write for DiskOutage.
@@ -22,7 +26,16 @@ func (i *Incarnation) writeTracked(offset int64, segments [][]byte) error {
 	i.DiskOutage.BeginRequest(start)
 	err := i.Writer.Write(offset, segments)
 	i.DiskOutage.EndRequest(start, i.Now(), err != nil)
+	if offset != WriteProbeOffset && isRefusedByDisk(err) {
+		i.refusalDeadline.Store(int64(i.Now() + refusalTimeout))
+	}
 	return err
+}
+
+// isRefusedByDisk reports whether err is an error status of the disk, and not the failure of a connection to one of its servers.
+// A SCSI target can report a full pool as EIO or EREMOTEIO.
+func isRefusedByDisk(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EREMOTEIO)
 }
 
 func (i *Incarnation) writeProbeBlock() error {
@@ -43,10 +56,15 @@ func (i *Incarnation) ProbeDisk(ctx context.Context) (isWritable bool) {
 	}
 }
 
-// IsInDiskOutageGrace reports whether this member's disk has an outage that has lasted less than DiskOutageGrace.
-func (i *Incarnation) IsInDiskOutageGrace() bool {
+// IsInDiskOutageGrace reports whether this member's disk has an outage that has lasted less than DiskOutageGrace. The grace has no
+// limit while the disk refuses data but accepts a probe, as a full thin pool does: this member then reaches the disk, so the fault is
+// the disk's own, and the probes of the waiting members cannot detect it.
+func (i *Incarnation) IsInDiskOutageGrace(ctx context.Context) bool {
 	duration, isActive := i.DiskOutage.GetDuration(i.Now())
-	return isActive && duration < DiskOutageGrace
+	if !isActive || duration < DiskOutageGrace {
+		return isActive
+	}
+	return i.Now() < time.Duration(i.refusalDeadline.Load()) && i.ProbeDisk(ctx)
 }
 
 // IsWaitingForStorage reports whether a disk request or a heartbeat is over HeartbeatInterval late, or the disk is failing.

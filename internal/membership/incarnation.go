@@ -95,6 +95,8 @@ type Incarnation struct {
 	// reconnectDeadline is the boot time until which other members may be recovering from an outage that this one has had too.
 	reconnectDeadline atomic.Int64
 	lastAlive         atomic.Pointer[aliveMember]
+	// refusalDeadline is refusalTimeout after the last write for which isRefusedByDisk held.
+	refusalDeadline atomic.Int64
 
 	logSequences logSequences
 }

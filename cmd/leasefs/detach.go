@@ -65,7 +65,7 @@ func runDetached(command *cobra.Command, logFile string) error {
 }
 
 // findInvokedPath returns the path by which executable was started, so that a reload follows a changed symbolic link.
-// That of the mount helper is unknown, so os.Args[0] counts only if it leads to executable.
+// os.Args[0] counts only if it leads to executable.
 func findInvokedPath(executable string) string {
 	path, lookupErr := exec.LookPath(os.Args[0])
 	path, absoluteErr := filepath.Abs(path)

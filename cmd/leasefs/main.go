@@ -47,7 +47,7 @@ func run(ctx context.Context) error {
 		} else if isMountService(os.Args[1]) {
 			return startMountService(ctx, os.Args[1], arguments[len(arguments)-1], os.Args[len(os.Args)-1])
 		}
-		os.Args = append([]string{"leasefs"}, arguments...)
+		os.Args = append([]string{resolveMountHelperLink(os.Args[0])}, arguments...)
 	}
 	return newRootCommand().ExecuteContext(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -22,6 +23,21 @@ const mountHelperPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin
 
 // userspaceMountOptions are interpreted by mount(8) or systemd, as are all that start with "x-".
 var userspaceMountOptions = []string{"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "comment"}
+
+// resolveMountHelperLink returns the path to which the link helperPath leads, without resolving a further link, which a reload must follow.
+func resolveMountHelperLink(helperPath string) string {
+	path, err := exec.LookPath(helperPath)
+	for err == nil && filepath.Base(path) == mountHelperName {
+		directory, directoryErr := filepath.EvalSymlinks(filepath.Dir(path))
+		if path, err = os.Readlink(path); !filepath.IsAbs(path) {
+			path, err = filepath.Join(directory, path), errors.Join(err, directoryErr)
+		}
+	}
+	if err != nil {
+		return "leasefs"
+	}
+	return path
+}
 
 // isMountService reports whether source is that of a mount unit from leasefs-generator.
 func isMountService(source string) bool {

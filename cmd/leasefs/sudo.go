@@ -46,7 +46,7 @@ func repeatWithSudo(ctx context.Context, extraArguments ...string) error {
 	if variableNames != nil {
 		sudoOptions = []string{"--preserve-env=" + strings.Join(variableNames, ",")}
 	}
-	command := exec.CommandContext(ctx, "sudo", slices.Concat(sudoOptions, []string{"--", executable}, os.Args[1:], extraArguments)...)
+	command := exec.CommandContext(ctx, "sudo", slices.Concat(sudoOptions, []string{"--", findInvokedPath(executable)}, os.Args[1:], extraArguments)...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	input, err := command.StdinPipe()
 	if err != nil {

@@ -62,10 +62,11 @@ func newUpCommand() *cobra.Command {
 }
 
 func runUp(command *cobra.Command, options localcluster.Options, detach bool) error {
-	var err error
-	if options.Executable, err = os.Executable(); err != nil {
+	executable, err := os.Executable()
+	if err != nil {
 		return err
 	}
+	options.Executable = findInvokedPath(executable)
 	// The processes inherit the environment, and read the configuration file only if one was named.
 	flags := command.Flags()
 	configPath := os.Getenv("LEASEFS_CONFIG")

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,23 +24,42 @@ const (
 	certificateParameter = "?certificate_file="
 )
 
-// openRemote returns a Device whose file is a memfd without data. That carries the
-// locks with which the writers of this process exclude each other. Package nbdclient excludes other processes.
-func openRemote(path string) (*Device, error) {
+func parseRemotePath(path string) ([]string, *tls.Config, error) {
 	addresses, certificatePath, hasCertificate := strings.Cut(strings.TrimPrefix(path, remotePrefix), certificateParameter)
 	if !hasCertificate {
-		return nil, fmt.Errorf("disk %q names no certificate: append %sNAME.crt, a file from 'leasefs certs'", path, certificateParameter)
+		return nil, nil, fmt.Errorf("disk %q names no certificate: append %sNAME.crt, a file from 'leasefs certs'", path, certificateParameter)
 	}
 	tlsConfig, err := certificates.LoadMutualTLS(certificatePath)
 	if err != nil {
-		return nil, fmt.Errorf("open disk %q: %w", path, err)
+		return nil, nil, fmt.Errorf("open disk %q: %w", path, err)
+	}
+	return strings.Split(addresses, ","), tlsConfig, nil
+}
+
+// CheckRemotePath is nbdclient.CheckServers for the path of an NBD disk.
+func CheckRemotePath(ctx context.Context, path string) error {
+	addresses, tlsConfig, err := parseRemotePath(path)
+	if err != nil {
+		return err
+	} else if err := nbdclient.CheckServers(ctx, addresses, tlsConfig); err != nil {
+		return fmt.Errorf("open disk %q: %w", path, err)
+	}
+	return nil
+}
+
+// openRemote returns a Device whose file is a memfd without data. That carries the
+// locks with which the writers of this process exclude each other. Package nbdclient excludes other processes.
+func openRemote(path string) (*Device, error) {
+	addresses, tlsConfig, err := parseRemotePath(path)
+	if err != nil {
+		return nil, err
 	}
 	descriptor, err := unix.MemfdCreate("leasefs-disk-locks", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("open disk %q: %w", path, err)
 	}
 	file := os.NewFile(uintptr(descriptor), "lock file")
-	remote, err := nbdclient.Connect(strings.Split(addresses, ","), tlsConfig)
+	remote, err := nbdclient.Connect(addresses, tlsConfig)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open disk %q: %w", path, err), file.Close())
 	}

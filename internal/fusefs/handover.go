@@ -123,8 +123,11 @@ func (t *handleTable[Open]) fill(byIndex map[uint64]*Open) {
 	}
 }
 
-// DuplicateDescriptors returns the descriptors for Import.
+// DuplicateDescriptors returns the descriptors for Import, or transport.ErrConnectionEnded.
 func (s *Server) DuplicateDescriptors() (transport.Descriptors, error) {
+	if s.device.HasConnectionEnded() {
+		return nil, transport.ErrConnectionEnded
+	}
 	return s.device.DuplicateDescriptors()
 }
 

@@ -54,7 +54,7 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 	s.device.DeferRequests(func(transport.Request) bool { return false })
 	if err := s.runSuspensionStep(ctx, "release the locks of caches", fs.StopCaching); err != nil {
 		return err
-	} else if err := s.runSuspensionStep(ctx, "drop the mapped pages", fs.DropPages); err != nil {
+	} else if err := s.dropPagesForSuspension(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -88,6 +88,21 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 	return errors.Join(fs.CheckSuspended(), s.checkNoLostLocks())
 }
 
+// dropPagesForSuspension has no short timeout, because dirty pages can take long. But an incomplete write ends the attempt after
+// attemptTimeout: it can be waiting for a deferred fill, and a release of its lock would cut it in the end.
+func (s *Server) dropPagesForSuspension(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, attemptTimeout) == nil {
+			if s.operations.fs.HasIncompleteWrite() {
+				cancel(errors.New("a large write is running"))
+			}
+		}
+	}()
+	return s.runSuspensionStep(ctx, "drop the mapped pages", s.operations.fs.DropPages)
+}
+
 // checkNoLostLocks fails while this process refuses callers that its successor would not know.
 func (s *Server) checkNoLostLocks() error {
 	if s.lostLocks.searchCount.Load() > 0 || s.lostLocks.killer.HasRefusals() {
@@ -110,7 +125,7 @@ func (s *Server) runSuspensionStep(ctx context.Context, name string, step func()
 	select {
 	case err = <-result:
 	case <-ctx.Done():
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)

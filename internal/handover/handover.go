@@ -2,7 +2,7 @@
 //
 //	Old process                          New process
 //	Starts it with the connection
-//	                                     Reads its settings, opens the disk and the store: Prepared
+//	                                     Reads its settings, checks what a join needs: Prepared
 //	Becomes idle, retires: the Offer
 //	                                     Joins the volume, imports the state: Joined
 //	Offers the connection: Commit
@@ -63,6 +63,9 @@ type Message struct {
 	Offer *Offer
 	// HasRaisedSizes comes with Committed.
 	HasRaisedSizes bool
+	// KeepsPredecessor comes with Joined. After Committed, the new process then renews the retired incarnation's lease, bounds its own
+	// takeover, and records the leave if the old process does not. Release 0.6.0 does none of that.
+	KeepsPredecessor bool
 }
 
 // Offer is what the new process takes over.

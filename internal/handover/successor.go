@@ -1,16 +1,22 @@
 package handover
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/wait"
 )
+
+const stopPollInterval = 100 * time.Millisecond
 
 // Successor is the new process and its connection.
 type Successor struct {
@@ -53,6 +59,27 @@ func StartSuccessor(program string, descriptors transport.Descriptors) (*Success
 
 // GetPID returns the id of the new process.
 func (s *Successor) GetPID() int { return s.process.Pid }
+
+// WaitUntilStopped returns nil once a signal or a debugger has kept the new process stopped for duration, or the error of ctx.
+func (s *Successor) WaitUntilStopped(ctx context.Context, duration time.Duration) error {
+	for stoppedFor := time.Duration(0); stoppedFor < duration; {
+		if err := wait.Sleep(ctx, stopPollInterval); err != nil {
+			return err
+		} else if stoppedFor += stopPollInterval; !s.isStopped() {
+			stoppedFor = 0
+		}
+	}
+	return nil
+}
+
+func (s *Successor) isStopped() bool {
+	process, err := procfs.NewProc(s.GetPID())
+	if err != nil {
+		return false
+	}
+	status, err := process.Stat()
+	return err == nil && (status.State == "T" || status.State == "t")
+}
 
 // Kill returns once the new process has exited.
 func (s *Successor) Kill() {

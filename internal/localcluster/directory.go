@@ -44,6 +44,11 @@ func readOwnState(directory string) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	for index := range state.Nodes {
+		if err := state.Nodes[index].followReloads(); err != nil {
+			return nil, err
+		}
+	}
 	if original := filepath.Dir(state.Disk); original != directory && state.IsRunning() {
 		if _, err := os.Stat(state.Disk); err == nil {
 			return nil, fmt.Errorf("%q is a copy of the running cluster in %q; stop that cluster first", directory, original)

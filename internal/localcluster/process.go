@@ -23,7 +23,9 @@ type Process struct {
 	Name string `json:"name"`
 	PID  int    `json:"pid"`
 	// StartID holds the boot id and the start time, and so tells the daemon from a later process with the same PID.
-	StartID        string `json:"start_id,omitempty"`
+	StartID string `json:"start_id,omitempty"`
+	// Session is the PID of the daemon before its first reload, or 0.
+	Session        int    `json:"session,omitempty"`
 	MetricsAddress string `json:"metrics"`
 	Log            string `json:"log"`
 }
@@ -88,7 +90,7 @@ func (p *Process) Start(command *exec.Cmd) error {
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	p.PID = command.Process.Pid
+	p.PID, p.Session = command.Process.Pid, 0
 	_, p.StartID, err = readProcessStatus(p.PID)
 	go func() { _ = command.Wait() }() // Reaps the daemon; its log has the cause of a failure.
 	return err

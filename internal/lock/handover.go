@@ -12,12 +12,12 @@ import (
 
 // ReleaseRetired deletes the shared locks and queue positions of an incarnation that has ended and has no caches, but is still a member.
 // Its background tasks can have been queued, and every later waiter for those inodes would stay behind them.
-func ReleaseRetired(ctx context.Context, retired *membership.Incarnation) error {
+func ReleaseRetired(ctx context.Context, client *kv.Client, retired uint64) error {
 	var keys []string
-	for pair, err := range retired.Client.Scan(ctx, meta.ClassLock.GetSpan()) {
+	for pair, err := range client.Scan(ctx, meta.ClassLock.GetSpan()) {
 		if err != nil {
 			return err
-		} else if meta.GetKeyNumber(pair.Key, 2) == retired.ID {
+		} else if meta.GetKeyNumber(pair.Key, 2) == retired {
 			keys = append(keys, pair.Key)
 		}
 	}
@@ -26,7 +26,7 @@ func ReleaseRetired(ctx context.Context, retired *membership.Incarnation) error 
 		for _, key := range batch {
 			operation.Delete(key)
 		}
-		if _, err := retired.Client.Apply(ctx, &operation); err != nil {
+		if _, err := client.Apply(ctx, &operation); err != nil {
 			return err
 		}
 	}

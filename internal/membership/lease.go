@@ -81,7 +81,7 @@ func (i *Incarnation) putMemberKeys(operation *kv.Operation, lease int64) {
 	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, lease)
 	operation.Put(meta.ClassMember.Key(i.ID), meta.Member{
 		NodeName: i.NodeName, Version: i.Version, Lease: lease, JoinLease: i.leases.joinLease, FenceIdentity: i.Writer.Identity(), HasMarker: true,
-		DiskBytes: i.DiskBytes, HasLongLease: true,
+		DiskBytes: i.DiskBytes, HasLongLease: true, Predecessor: i.Predecessor,
 	}.Encode())
 }
 

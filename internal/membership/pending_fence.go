@@ -38,7 +38,9 @@ func applyFence(ctx context.Context, config Config, member meta.Member, observed
 	}
 	isDrained := true
 	err := pending.runWithKey(ctx, func() (err error) {
-		if needsQuiescence && wait.Sleep(ctx, quiesceDelay) != nil {
+		if isRetired, err := hasPassedOnIdentity(ctx, config.Client, member); isRetired || err != nil {
+			return err
+		} else if needsQuiescence && wait.Sleep(ctx, quiesceDelay) != nil {
 			return ctx.Err()
 		} else if !isReporter {
 			return config.Fence.Fence(ctx, member.FenceIdentity)
@@ -111,7 +113,7 @@ func (p pendingFence) waitForOtherFences(ctx context.Context) error {
 	}
 }
 
-// waitForPendingFences requires that no member has this node's fence identity, so that no further
+// waitForPendingFences requires that no member but a retired one has this node's fence identity, so that no further
 // fence of it can start.
 func waitForPendingFences(ctx context.Context, config Config) error {
 	if err := waitForMatchingFences(ctx, config.Client, func(pair kv.Pair) bool {

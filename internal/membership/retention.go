@@ -115,7 +115,7 @@ func (c Config) hasEnded(retention meta.Retention) bool {
 	if retention.Kind == meta.RetainedAreas {
 		return !liveness.MayWrite
 	}
-	return !liveness.MayRejoin
+	return !liveness.MayRejoin && retention.Incarnation != c.Predecessor // RevokePredecessor follows this node's own pins.
 }
 
 // releaseEnded is the coordinator's pass over the pairs of meta.ClassRetention.

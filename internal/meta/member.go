@@ -34,6 +34,10 @@ type Member struct {
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
 	// IsOfflineCommand means that the member is a repair, which has no lease and has not converted the volume.
 	IsOfflineCommand bool `json:"offline_command,omitempty"`
+	// Predecessor is the retired incarnation whose mount the member continues, or 0.
+	Predecessor uint64 `json:"predecessor,omitempty"`
+	// IsRetired means that the member has closed its disk access for a successor, which can have the same FenceIdentity.
+	IsRetired bool `json:"retired,omitempty"`
 	// HasMarker tells that a marker byte precedes the JSON. It is false for a member of an older release.
 	HasMarker bool `json:"-"`
 }

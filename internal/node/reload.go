@@ -9,9 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/handover"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -28,7 +32,9 @@ const (
 	prepareTimeout       = 30 * time.Second
 	suspendTimeout       = 30 * time.Second
 	successorJoinTimeout = 15 * time.Second
-	// adoptionTimeout bounds how long the retired incarnation stays a member for a successor that is stopped or stuck. Its leave
+	// stoppedSuccessorTimeout leaves this process time to resume before another node has waited as long as for a paused node.
+	stoppedSuccessorTimeout = 2 * time.Second
+	// adoptionTimeout bounds how long the retired incarnation stays a member for a successor that is stuck. Its leave
 	// completes other nodes' calls, which the kernel may lack, so the mount then ends as in a crash.
 	adoptionTimeout = 2 * time.Minute
 	// orphanedLockDelay lets the watchdog of a dead successor kill the holders of advisory locks before the leave releases them.
@@ -86,11 +92,9 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 	if err == nil && e.device.IsRemote() {
 		err = e.closeDisk()
 	}
+	var joined handover.Message
 	if err == nil {
-		err = successor.Send(joinContext, handover.Message{Stage: handover.Offered, Offer: offer})
-	}
-	if err == nil {
-		_, err = successor.Receive(joinContext, handover.Joined)
+		joined, err = offerMount(joinContext, successor, offer)
 	}
 	if err != nil {
 		successor.Kill()
@@ -98,8 +102,13 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 	}
 	current.server.OfferConnection()
 	e.config.HandOver(successor.GetPID())
-	adoptionContext, cancel := context.WithTimeout(context.Background(), adoptionTimeout)
-	defer cancel()
+	adoptionContext := context.Background()
+	if joined.KeepsPredecessor {
+		current.fs.StopRenewals()
+	} else {
+		adoptionContext, cancel = context.WithTimeout(adoptionContext, adoptionTimeout)
+		defer cancel()
+	}
 	if err = successor.Send(adoptionContext, handover.Message{Stage: handover.Committed, HasRaisedSizes: current.server.HasRaisedSizes()}); err == nil {
 		_, err = successor.Receive(adoptionContext, handover.Serving)
 	}
@@ -110,13 +119,32 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 		err = errors.Join(err, current.server.Close(), leaveAfterHandover(leave))
 	} else {
 		finish := current.server.Dismiss()
-		err = errors.Join(leaveAfterHandover(leave), finish())
+		if err = leaveAfterHandover(leave); err != nil && joined.KeepsPredecessor {
+			slog.Warn("the new process will record the leave of this one", "error", err)
+			err = nil
+		}
+		err = errors.Join(err, finish())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("hand the mount over to process %d: %w", successor.GetPID(), err)
 	}
 	slog.Info("handed the mount over", "mount", e.config.MountPoint, "pid", successor.GetPID())
 	return nil, nil
+}
+
+// offerMount returns the message Joined.
+func offerMount(ctx context.Context, successor *handover.Successor, offer *handover.Offer) (handover.Message, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if successor.WaitUntilStopped(ctx, stoppedSuccessorTimeout) == nil {
+			cancel(fmt.Errorf("it has been stopped for %s", stoppedSuccessorTimeout))
+		}
+	}()
+	if err := successor.Send(ctx, handover.Message{Stage: handover.Offered, Offer: offer}); err != nil {
+		return handover.Message{}, err
+	}
+	return successor.Receive(ctx, handover.Joined)
 }
 
 // startSuccessor returns once the new process is prepared and current is suspended. After an error, neither is.
@@ -157,16 +185,19 @@ func leaveAfterHandover(leave func(context.Context) error) error {
 	return leave(ctx)
 }
 
-// resumeAfterFailure makes this process its own successor. Calls wait meanwhile, as for a rejoin.
+// resumeAfterFailure makes this process its own successor. Calls wait meanwhile, as for a rejoin. If that takes long, the
+// retired incarnation becomes silent, so that other nodes can take over what they need.
 func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, offer *handover.Offer, leave func(context.Context) error, cause error) (*mount, error) {
 	slog.Warn("the new process has failed; joining the volume again", "error", cause)
-	for {
+	defer time.AfterFunc(successorJoinTimeout, retired.fs.StopRenewals).Stop()
+	// The first attempt outlasts ctx, because only a mount that serves can stop cleanly.
+	for attemptContext := context.WithoutCancel(ctx); ; attemptContext = ctx {
 		descriptors, err := retired.server.DuplicateDescriptors()
 		var next *mount
 		if err == nil {
-			next, err = e.importMount(ctx, offer, descriptors)
+			next, err = e.importMount(attemptContext, offer, descriptors)
 		}
-		if err == nil {
+		if retired.fs.StopRenewals(); err == nil {
 			retired.server.OfferConnection()
 			if err := next.server.AcceptConnection(offer.State); err != nil {
 				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
@@ -175,10 +206,11 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 			if err := next.activate(ctx, retired.server.HasRaisedSizes(), e.heapLimit); err != nil {
 				return nil, errors.Join(cause, err) // The exit has the effect of a crash.
 			}
+			go next.fs.RevokePredecessor() // It outlasts an outage of the store.
 			e.reloader.reportFailure(errors.Join(cause, leaveAfterHandover(leave), finish()))
 			return next, nil
 		}
-		if slog.Error("cannot join the volume again", "error", err); wait.Sleep(ctx, time.Second) != nil {
+		if slog.Error("cannot join the volume again", "error", err); errors.Is(err, transport.ErrConnectionEnded) || wait.Sleep(ctx, time.Second) != nil {
 			return nil, errors.Join(cause, err, retired.server.Close(), leaveAfterHandover(leave))
 		}
 	}
@@ -187,13 +219,8 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 // takeOver is the side of the new process.
 func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predecessor) (*mount, error) {
 	e.reloader.setStatus(ReloadRunning)
-	var err error
-	if e.device != nil {
-		err = e.loadVolume(ctx)
-	} else {
-		e.volume, _, err = meta.ReadVolume(ctx, e.client)
-	}
-	if err != nil {
+	hook.Pause(hook.BeforeSuccessorChecks)
+	if err := e.prepareTakeover(ctx); err != nil {
 		return nil, err
 	} else if err := predecessor.Send(ctx, handover.Message{Stage: handover.Prepared, Volume: e.volume.UUID, Version: e.config.Version}); err != nil {
 		return nil, err
@@ -213,7 +240,7 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	var committed handover.Message
 	// After Joined, the old process cannot continue. The end of ctx during a transfer would leave predecessor unusable.
 	if err = context.Cause(ctx); err == nil {
-		err = predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Joined})
+		err = predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Joined, KeepsPredecessor: true})
 	}
 	if err == nil {
 		committed, err = predecessor.Receive(context.WithoutCancel(ctx), handover.Committed)
@@ -230,19 +257,42 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	}
 	go func() {
 		defer predecessor.Close()
-		if predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Serving}) == nil {
-			_, _ = predecessor.Receive(ctx, handover.Serving) // It ends with the old process's leave.
+		err := predecessor.Send(context.WithoutCancel(ctx), handover.Message{Stage: handover.Serving})
+		if next.fs.RevokePredecessor(); err == nil {
+			exitContext, cancel := context.WithTimeout(ctx, leaveTimeout)
+			defer cancel()
+			_, _ = predecessor.Receive(exitContext, handover.Serving) // It ends with the old process, unless that is paused.
 		}
 		e.reloader.setStatus(fmt.Sprintf("%sprocess %d, version %s", ReloadSucceeded, os.Getpid(), e.config.Version))
 	}()
 	return next, nil
 }
 
+// prepareTakeover checks what a join and an import need. After its retirement, the old process needs the same to continue.
+func (e *environment) prepareTakeover(ctx context.Context) (err error) {
+	if e.device != nil {
+		if err = e.loadVolume(ctx); err == nil {
+			err = membership.CheckNotRestored(ctx, e.client, e.device, e.volume)
+		}
+	} else if err = disk.CheckRemotePath(ctx, e.config.Disk); err == nil {
+		e.volume, _, err = meta.ReadVolume(ctx, e.client)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(mountstate.CheckSpace(), fence.CheckAgent(ctx, e.config.Fence), membership.CheckStoreAcceptsJoin(ctx, e.client))
+}
+
 // importMount takes ownership of descriptors.
 func (e *environment) importMount(ctx context.Context, offer *handover.Offer, descriptors transport.Descriptors) (*mount, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	m, err := e.join(ctx, offer.Predecessor)
+	var m *mount
+	// Without memory for the import, each attempt would join and leave.
+	err := errors.Join(membership.RecordRetirement(ctx, e.client, offer.Predecessor), mountstate.CheckSpace())
+	if err == nil {
+		m, err = e.join(ctx, offer.Predecessor)
+	}
 	if err != nil {
 		descriptors.Close()
 		return nil, err
@@ -254,8 +304,10 @@ func (e *environment) importMount(ctx context.Context, offer *handover.Offer, de
 
 // activate starts to serve an imported mount, and returns nil once its predecessor may leave. The end of ctx does not interrupt it.
 func (m *mount) activate(ctx context.Context, hasRaisedSizes bool, limit *heapLimit) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), adoptionTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	go func() { cancel(m.fs.KeepPredecessor(ctx, adoptionTimeout)) }()
+	hook.Pause(hook.AfterHandoverAccept)
 	refreshKernel, err := m.server.Activate(ctx, hasRaisedSizes)
 	if err != nil {
 		slog.Error("cannot take over the locks and open files; they are lost as in a fence", "error", err)
@@ -267,7 +319,7 @@ func (m *mount) activate(ctx context.Context, hasRaisedSizes bool, limit *heapLi
 	select {
 	case err = <-result:
 	case <-ctx.Done():
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("update the kernel after the reload: %w", err)

@@ -137,7 +137,7 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 		defer cancel()
 		// The refresh can wait for a call on this node, and that for a node that waits for the predecessor.
 		go s.locks.FollowPredecessorNotifications(ctx, s.serveRecall)
-		err := s.subscriptions.ApplyPendingBroadcasts(ctx)
+		err := s.applyBroadcastsForPredecessor(ctx)
 		if s == adopter && adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }) != nil {
 			s.End() // The next session pins the open files.
 			return kv.ErrFenced

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -46,11 +47,13 @@ func (s *session) readDirectoryAttributes(ctx context.Context, n *inode) (Attrib
 }
 
 // getRemovedDirectoryAttributes serves a directory that is still open, or is a working directory. record is the last one
-// that this node has seen. If a later removal has replaced the last attributes, it fails unless the caller needs no times.
+// that this process has seen, or nil, as after a reload. If a later removal has replaced the last attributes, it fails unless the caller needs no times.
 func (fs *FileSystem) getRemovedDirectoryAttributes(ctx context.Context, n *inode, record *meta.Inode, needsTimes func() bool) (Attributes, error) {
 	last, err := fs.table.ReadRemovedDirectory(ctx, &n.Inode, record)
 	if err != nil {
 		return Attributes{}, err
+	} else if record = cmp.Or(record, last); record == nil {
+		return Attributes{}, metacache.ErrGone
 	}
 	attributes := metacache.GetAttributesOf(record)
 	if attributes.Links = 0; last == nil {

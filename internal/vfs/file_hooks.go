@@ -108,7 +108,7 @@ func (f fileHooks) LockAfterEarlierAppends(ctx context.Context, cached *metacach
 }
 
 func (f fileHooks) LockForPageFill(ctx context.Context, n *metacache.Inode) error {
-	if f.session.fs.refusesPageFills.Load() {
+	if f.session.fs.mustRefusePageFill() {
 		return ErrSuspended
 	}
 	return f.session.inodeLocks.LockForPageFill(ctx, &getInode(n).lock)

@@ -149,7 +149,7 @@ func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64, needs
 	if err == nil {
 		n.isBeingOpened.Store(false)
 	}
-	if record := n.GetRecord(); record != nil && record.IsDirectory() && (metacache.IsGone(err) || (err == nil && record.Links == 0)) {
+	if record := n.GetRecord(); (record == nil && metacache.IsGone(err)) || (record != nil && record.IsDirectory() && (metacache.IsGone(err) || (err == nil && record.Links == 0))) {
 		return fs.getRemovedDirectoryAttributes(ctx, n, record, needsTimes)
 	}
 	return attributes, err

@@ -34,6 +34,11 @@ func (fs *FileSystem) StopCaching() error {
 	})
 }
 
+// mustRefusePageFill admits fills during an incomplete write, whose buffer can be a mapping.
+func (fs *FileSystem) mustRefusePageFill() bool {
+	return fs.refusesPageFills.Load() && !fs.HasIncompleteWrite()
+}
+
 // DropPages makes page fills fail with ErrSuspended, and has the kernel write back and drop all pages.
 func (fs *FileSystem) DropPages() error {
 	fs.refusesPageFills.Store(true)
@@ -100,31 +105,38 @@ func (fs *FileSystem) CheckSuspended() error {
 	return nil
 }
 
-// Retire follows the export of all handles. It ends fs, whose incarnation stays a member until the call of leave.
+// Retire follows the export of all handles. It ends fs, whose incarnation stays a member until the call of leave. Its lease
+// is renewed until then, or until StopRenewals.
 func (fs *FileSystem) Retire(ctx context.Context) (leave func(context.Context) error, err error) {
 	s := fs.session.Load()
 	s.TryRecordLeave(ctx)
 	fs.stop()
 	<-fs.stopped
-	membership, endMembership := context.WithCancel(context.Background())
-	err = s.Retire(membership)
+	renewal, stopRenewals := context.WithCancel(context.Background())
+	fs.stopRenewals = stopRenewals
+	err = s.Retire(renewal)
 	for _, n := range fs.table.listAll() {
 		if n.IsKernelCached() { // No name is left to withdraw.
 			s.metadata.InvalidateDirectory(&n.Inode)
 		}
 	}
-	go func() {
-		for attempt := 0; lock.ReleaseRetired(membership, s.Incarnation) != nil && wait.Backoff(membership, attempt) == nil; attempt++ {
-		}
-	}()
+	go fs.releaseRetiredLocks(renewal, s.ID)
 	return func(ctx context.Context) error {
-		defer endMembership()
+		defer stopRenewals()
 		for attempt := 0; ; attempt++ {
 			if err := s.Close(ctx); err == nil || wait.Backoff(ctx, attempt) != nil {
 				return err
 			}
 		}
 	}, err
+}
+
+// StopRenewals follows Retire. The incarnation becomes a silent member, unless a successor runs KeepPredecessor.
+func (fs *FileSystem) StopRenewals() { fs.stopRenewals() }
+
+func (fs *FileSystem) releaseRetiredLocks(ctx context.Context, retired uint64) {
+	for attempt := 0; lock.ReleaseRetired(ctx, fs.client, retired) != nil && wait.Backoff(ctx, attempt) == nil; attempt++ {
+	}
 }
 
 // Export returns the argument for ImportHandle. It follows CheckSuspended.

@@ -12,11 +12,11 @@ The kernel's state belongs to the FUSE connection, and not to the process that s
 
 | Stage | What precedes it | Calls | Timeout |
 |---|---|---|---|
-| Prepared | The new process reads its settings, and opens the store and a local disk. The volume must be the same | Continue | 30 s |
+| Prepared | The new process reads its settings, opens the store and a local disk, and checks what a join needs. The volume must be the same | Continue | 30 s |
 | Offered | The old one releases its cache locks, drops the mapped pages, publishes its buffers, defers requests, and retires. It exports the handles, node ids and listings | Continue, then wait | 30 s |
-| Joined | The new one joins as another incarnation, and imports that state | Wait | 15 s |
+| Joined | The new one joins as another incarnation, and imports that state | Wait | 15 s, or 2 s if stopped |
 | Committed | The old one dismisses its watchdog | Wait | |
-| Serving | The new one adopts the advisory locks and the entries of unfinished outputs, and updates the kernel's sizes and paths. Then the old one leaves and exits | Resume | 2 min, then the new one is killed |
+| Serving | The new one adopts the advisory locks and the entries of unfinished outputs, and updates the kernel's sizes and paths. It renews the old one's lease meanwhile. Then both record that one's leave | Resume | 2 min of renewals, then the new one exits |
 
 | Decision | Reason |
 |---|---|
@@ -52,7 +52,7 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | End the new incarnation at the timeout, as a fence does | Not built. A slow reload would kill lock holders, and paths stay old until after the rejoin |
 | The successor answers the notifications, broadcasts and probes of the retired incarnation | Chosen. That wait then ends as for any member, so the update needs no short timeout |
 
-The update also missed a broadcast that had listed the members before the join, and sent its keys after the scan. It now scans the senders' own keys. The limit of 2 minutes remains for a stopped successor or an unknown cycle, and ends the mount as a crash does; no test reaches it.
+The update also missed a broadcast that had listed the members before the join, and sent its keys after the scan. It now scans the senders' own keys. The limit of 2 minutes remains for an unknown cycle, and ends the mount as a crash does; no test reaches it.
 
 ## Tests
 
@@ -67,7 +67,7 @@ The update also missed a broadcast that had listed the members before the join, 
 | `TestReloadOfAnNBDNodeFencesNobody`, `TestNBDNodeConnectsAgainAfterAFailedReload` | Both outcomes with NBD |
 
 With `-previous-release`, each of the tests with a mount starts from an older program; they pass from 37f71306. `test/guest/package-test` reloads through `dpkg` and systemd, and has found that
-[a later stop killed the node](../bugs/stop-kills-a-reloaded-node.md). None covers a node's death during its own reload, SCSI or NVMe reservations, or the RPM's scriptlet.
+[a later stop killed the node](../bugs/stop-kills-a-reloaded-node.md). [Further tests](../bugs/0.7-reload-hangs-or-fences-its-node.md) signal each process at each stage. None covers SCSI or NVMe reservations, or the RPM's scriptlet.
 
 ## Upgrades under jobs
 

@@ -35,7 +35,11 @@ type reloadedNode struct {
 }
 
 func startReloadedNode(t *testing.T, flags ...string) *reloadedNode {
-	n := &reloadedNode{t: t, cluster: harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), program: t.TempDir() + "/leasefs", hookDirectory: t.TempDir()}
+	return startReloadedNodeIn(t, harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), flags...)
+}
+
+func startReloadedNodeIn(t *testing.T, cluster *harness.Cluster, flags ...string) *reloadedNode {
+	n := &reloadedNode{t: t, cluster: cluster, program: t.TempDir() + "/leasefs", hookDirectory: t.TempDir()}
 	n.mount, n.other = harness.CreateDirectory(t), n.cluster.GetMount(0)
 	require.NoError(t, os.Symlink(cmp.Or(*previousRelease, harness.GetBinary(t)), n.program))
 	n.Process = harness.StartProgram(t, []string{"LEASEFS_HOOK_DIR=" + n.hookDirectory}, n.program, append([]string{"mount", n.mount, "--dir", n.cluster.Directory}, flags...)...)

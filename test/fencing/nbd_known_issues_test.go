@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -105,52 +103,4 @@ func TestUnprivilegedUserCannotClaimAnExport(t *testing.T) {
 		violation = errors.New(log)
 	}
 	knownbug.ExpectViolation(t, "E323", "already connected to that port", violation)
-}
-
-func TestReloadBesideAFailingAgentLeavesTheMountServing(t *testing.T) {
-	t.Parallel()
-	v := createNBDSite(t).createVolume("volume", 1)
-	node, caller := v.startNode("a"), testfs.StartProcess(t)
-	require.NoError(t, os.Rename(v.agentPath, v.agentPath+".saved"))
-	writeScript(t, v.agentPath, "exit 1")
-	reload := harness.StartProcess(t, nil, "reload", node.mount)
-	harness.WaitUntil(t, "the new process fails", func() bool { return strings.Contains(node.ReadLog(), "has failed") })
-	caller.Start(testfs.Call{Operation: testfs.Mkdir, Path: node.mount + "/directory"})
-	var violation error
-	if _, hasReturned := caller.PollResult(10 * time.Second); !hasReturned {
-		violation = errors.New("mkdir has not returned after 10 s")
-	}
-	require.NoError(t, os.Rename(v.agentPath+".saved", v.agentPath))
-	reload.WaitForExit()
-	knownbug.ExpectViolation(t, "E313", "has not returned", violation)
-}
-
-func TestFenceOfAKilledPredecessorSparesItsSuccessor(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E314", "input/output error", 5, func(t *testing.T) error {
-		v, hookDirectory, mount := createNBDSite(t).createVolume("volume", 1), t.TempDir(), harness.CreateDirectory(t)
-		hookPath := testfs.MakeDirectory(t, hookDirectory+"/all") + "/" + string(hook.AfterHandoverCommit)
-		testfs.WriteFile(t, hookPath, "block")
-		old := harness.StartProcess(t, []string{"LEASEFS_HOOK_DIR=" + hookDirectory}, append([]string{"mount", mount}, v.listNodeFlags("a")...)...)
-		waitForLogText(t, old, "msg=serving", 1)
-		other := v.startNode("b")
-		harness.StartProcess(t, nil, "reload", mount)
-		var successorPID int
-		harness.WaitUntil(t, "the new process is paused", func() bool {
-			for _, name := range testfs.ListNames(t, hookDirectory) {
-				if strings.HasSuffix(name, ".reached") {
-					_, _ = fmt.Sscanf(name, "%d.", &successorPID)
-				}
-			}
-			return successorPID != 0
-		})
-		old.FollowSuccessor(successorPID)
-		old.Pause()
-		require.NoError(t, os.Remove(hookPath))
-		waitForLogText(t, old, "msg=serving", 2)
-		return checkOutputAfter(t, mount, func() {
-			old.Kill()
-			harness.WaitUntil(t, "a node fences the old process", func() bool { return strings.Contains(old.ReadLog()+other.ReadLog(), "fenced a member") })
-		})
-	})
 }

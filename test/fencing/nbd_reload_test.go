@@ -1,15 +1,19 @@
 package fencing
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -48,4 +52,108 @@ func TestNBDNodeConnectsAgainAfterAFailedReload(t *testing.T) {
 	writer.Require(testfs.Call{Operation: testfs.Close})
 	require.NoError(t, unix.Rename(mount+"/output", mount+"/published"))
 	testfs.RequireContent(t, mount+"/published", "before,after")
+}
+
+func (v *nbdVolume) breakAgent() (repair func()) {
+	require.NoError(v.t, os.Rename(v.agentPath, v.agentPath+".saved"))
+	writeScript(v.t, v.agentPath, "exit 1")
+	return func() { require.NoError(v.t, os.Rename(v.agentPath+".saved", v.agentPath)) }
+}
+
+func TestReloadBesideAFailingAgentLeavesTheMountServing(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	node := v.startNode("a")
+	defer v.breakAgent()()
+	harness.StartProcess(t, nil, "reload", node.mount)
+	harness.WaitUntil(t, "the new process fails", func() bool { return strings.Contains(node.ReadLog(), "has failed") })
+	testfs.StartProcess(t).Require(testfs.Call{Operation: testfs.Mkdir, Path: node.mount + "/directory"})
+	require.Equal(t, 1, strings.Count(node.ReadLog(), "joined the volume"))
+}
+
+// pausedNBDReload is a reload of node "a" whose new process is blocked at a pause point.
+type pausedNBDReload struct {
+	old, successor, command *harness.Process
+	mount                   string
+	unblock                 func()
+}
+
+// startPausedReload calls prepare before the reload.
+func (v *nbdVolume) startPausedReload(point hook.Name, prepare func(mount string)) (r pausedNBDReload) {
+	t, hookDirectory := v.t, v.t.TempDir()
+	hookPath := testfs.MakeDirectory(t, hookDirectory+"/all") + "/" + string(point)
+	testfs.WriteFile(t, hookPath, "block")
+	r.mount, r.unblock = harness.CreateDirectory(t), func() { require.NoError(t, os.Remove(hookPath)) }
+	r.old = harness.StartProcess(t, []string{"LEASEFS_HOOK_DIR=" + hookDirectory}, append([]string{"mount", r.mount}, v.listNodeFlags("a")...)...)
+	waitForLogText(t, r.old, "msg=serving", 1)
+	prepare(r.mount)
+	r.command = harness.StartProcess(t, nil, "reload", r.mount)
+	var successorPID int
+	harness.WaitUntil(t, "the new process is paused", func() bool {
+		for _, name := range testfs.ListNames(t, hookDirectory) {
+			if strings.HasSuffix(name, ".reached") {
+				_, _ = fmt.Sscanf(name, "%d.", &successorPID)
+			}
+		}
+		return successorPID != 0
+	})
+	r.successor = r.old.FollowSuccessor(successorPID)
+	return r
+}
+
+func TestFenceOfAKilledPredecessorSparesItsSuccessor(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	r := v.startPausedReload(hook.AfterHandoverCommit, func(string) { v.startNode("b") })
+	r.old.Pause()
+	r.unblock()
+	waitForLogText(t, r.old, "msg=serving", 2)
+	require.NoError(t, checkOutputAfter(t, r.mount, func() {
+		r.old.Kill()
+		harness.WaitUntil(t, "the old incarnation is revoked", func() bool { return len(v.readStatus().Members) == 2 })
+	}))
+}
+
+// The new process waits for the paused old one, whose lease nobody renews.
+func TestFenceOfARetiredIncarnationSwitchesNothingOff(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	other := v.startNode("b")
+	r := v.startPausedReload(hook.AfterSuccessorJoin, func(string) {})
+	r.old.Pause()
+	waitForLogText(t, other.Process, "fenced a member", 1)
+	require.NotContains(t, v.servers[0].process.ReadLog(), "disabled writes")
+}
+
+func TestKilledSuccessorIsRevokedWithoutAFence(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	other := v.startNode("b")
+	r := v.startPausedReload(hook.AfterSuccessorJoin, func(string) {})
+	r.successor.Kill()
+	r.command.WaitForExit()
+	require.NoError(t, checkOutputAfter(t, r.mount, func() {}))
+	require.Len(t, v.readStatus().Members, 2)
+	require.Empty(t, v.readStatus().Retainers)
+	require.NotContains(t, r.old.ReadLog()+other.ReadLog(), "fenced a member")
+}
+
+// The agent fails only after the checks of the new process, so neither process can join.
+func TestReloadThatCannotJoinBlocksNoOtherNodeAndEndsWithItsMount(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	other := v.startNode("b")
+	r := v.startPausedReload(hook.BeforeSuccessorJoin, func(mount string) { testfs.MakeDirectory(t, mount+"/directory") })
+	defer v.breakAgent()()
+	r.unblock()
+	require.Empty(t, testfs.StartShell(t, other.mount).Execute(`mv "$1/directory" "$1/renamed"`))
+	caller := testfs.StartProcess(t)
+	caller.Start(testfs.Call{Operation: testfs.Mkdir, Path: r.mount + "/new"})
+	var violation error
+	if _, hasReturned := caller.PollResult(3 * time.Second); !hasReturned {
+		violation = errors.New("mkdir has not returned after 3 s")
+	}
+	require.NoError(t, unix.Unmount(r.mount, unix.MNT_FORCE|unix.MNT_DETACH))
+	r.old.WaitForExit()
+	knownbug.ExpectViolation(t, "E540", "has not returned", violation)
 }

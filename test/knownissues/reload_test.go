@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -23,34 +21,32 @@ func TestDescriptorOfARemovedDirectorySurvivesAReload(t *testing.T) {
 	testfs.GetDescriptorStat(t, directory)
 	c.GetNode(0).Reload(c.GetMount(0))
 	time.Sleep(5 * time.Second) // The cached attributes expire.
-	knownbug.ExpectViolation(t, "E337", "stale file handle", unix.Fstat(int(directory.Fd()), new(unix.Stat_t)))
+	require.NoError(t, unix.Fstat(int(directory.Fd()), new(unix.Stat_t)))
 }
 
 func TestUpSucceedsAfterAReload(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.GetNode(0).Reload(c.GetMount(0))
-	var violation error
-	if result := c.Run("up", "--detach"); result.ExitCode != 0 {
-		violation = errors.New(result.Stderr)
-	}
-	knownbug.ExpectViolation(t, "E342", "already mounted", violation)
+	successor := c.GetNode(0).Reload(c.GetMount(0))
+	c.Run("up", "--detach").RequireSuccess(t)
+	successor = successor.Reload(c.GetMount(0))
+	c.Down()
+	require.False(t, successor.IsAlive())
+	require.Contains(t, successor.ReadLog(), "left the volume")
 }
 
 func TestPausedSuccessorDelaysOtherNodesOnlyUntilItsFence(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E316", symptomHang, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 2)
-		testfs.WriteFile(t, c.GetMount(1, "log"), "first\n")
-		testfs.OpenInProcess(t, c.GetMount(0, "log"), os.O_RDONLY)
-		writer := testfs.OpenInProcess(t, c.GetMount(1, "log"), os.O_WRONLY|os.O_APPEND|os.O_SYNC)
-		time.Sleep(2 * time.Second) // The reader's node subscribes to the file.
-		c.setHook(c.GetNode(0), hook.AfterSuccessorJoin, "stop")
-		reload := harness.StartProcess(t, nil, "reload", c.GetMount(0))
-		c.waitForPausePoint(hook.AfterSuccessorJoin)
-		writer.Start(newWriteCall("second\n"))
-		violation := checkReturn(writer)
-		reload.WaitForExit() // The old process has killed the new one.
-		return violation
-	})
+	c := startCluster(t, 2)
+	testfs.WriteFile(t, c.GetMount(1, "log"), "first\n")
+	testfs.OpenInProcess(t, c.GetMount(0, "log"), os.O_RDONLY)
+	writer := testfs.OpenInProcess(t, c.GetMount(1, "log"), os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	time.Sleep(2 * time.Second) // The reader's node subscribes to the file.
+	c.setHook(c.GetNode(0), hook.AfterSuccessorJoin, "stop")
+	reload := harness.StartProcess(t, nil, "reload", c.GetMount(0))
+	c.waitForPausePoint(hook.AfterSuccessorJoin)
+	writer.Start(newWriteCall("second\n"))
+	violation := checkReturn(writer)
+	reload.WaitForExit() // The old process has killed the new one.
+	require.NoError(t, violation)
 }

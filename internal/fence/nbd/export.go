@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -118,7 +119,9 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 		return err
 	}
 	request, firstOption, err := nbdclient.ReadSessionRequest(session)
-	if err != nil {
+	if errors.Is(err, io.EOF) { // The client is nbdclient.CheckServers.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	c := &client{socket: socket, session: request, ended: make(chan struct{})}

@@ -13,9 +13,15 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
 )
 
-// OpenAbortFile returns the file whose write aborts the connection. It must be called while the mount exists. Afterwards the kernel
-// gives the device number to another mount, whereas an open abort file never refers to another connection.
-func (d *Device) OpenAbortFile() (*os.File, error) { return openAbortFile(d.Number) }
+// OpenAbortFile returns the file whose write aborts the connection. It fails once that has ended, because the kernel then
+// gives the device number to another mount. An open abort file never refers to another connection.
+func (d *Device) OpenAbortFile() (*os.File, error) {
+	file, err := openAbortFile(d.Number)
+	if err == nil && d.HasConnectionEnded() {
+		return nil, errors.Join(ErrConnectionEnded, file.Close())
+	}
+	return file, err
+}
 
 func openAbortFile(deviceNumber uint64) (*os.File, error) {
 	control, err := createDetachedMount("fusectl", nil, 0) // A container seldom has it mounted.

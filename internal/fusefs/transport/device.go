@@ -126,11 +126,7 @@ func (d *Device) isStopped() bool {
 }
 
 // HasEnded reports whether no further request can arrive. It does not depend on a read of the device.
-func (d *Device) HasEnded() bool {
-	isEnded := true
-	d.descriptor.Use(func(number uintptr) { isEnded = hasEnded(int(number)) })
-	return isEnded || d.isStopped()
-}
+func (d *Device) HasEnded() bool { return d.HasConnectionEnded() || d.isStopped() }
 
 // OpenMountReference returns a descriptor that keeps an unmount from ending the connection. If isCloned, it refers to a
 // detached copy of the mount, which needs CAP_SYS_ADMIN. Otherwise it makes the mount busy.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -151,6 +152,16 @@ func (d *Device) Export() ConnectionState {
 		state.Requests = append(state.Requests, deferred.request)
 	}
 	return state
+}
+
+// ErrConnectionEnded reports an unmount or an abort.
+var ErrConnectionEnded = errors.New("the mount's connection has ended")
+
+// HasConnectionEnded is HasEnded for a device that may have been exported.
+func (d *Device) HasConnectionEnded() bool {
+	isEnded := true
+	d.descriptor.Use(func(number uintptr) { isEnded = hasEnded(int(number)) })
+	return isEnded
 }
 
 // Import is Mount for an existing connection. It takes ownership of descriptors.

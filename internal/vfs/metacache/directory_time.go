@@ -126,11 +126,11 @@ func (c *Cache) DelaysOtherCalls(directory *Inode, timestamp int64) bool {
 	return timestamp-directory.lastTouch.Load() < int64(busyDirectoryWindow) || directory.lookups.Load().hasWaiters(1)
 }
 
-// ReadRemovedDirectory returns the last attributes of a removed directory whose remembered record is record, or nil if a later
-// removal has replaced them.
+// ReadRemovedDirectory returns the last attributes of a removed directory whose remembered record is record, which may be nil. It returns
+// nil if a later removal has replaced them.
 func (t *Table) ReadRemovedDirectory(ctx context.Context, n *Inode, record *meta.Inode) (*meta.Inode, error) {
 	last := n.times.atRemoval.Load()
-	if record.Links == 0 { // This node has removed it.
+	if record != nil && record.Links == 0 { // This node has removed it.
 		last = record
 	} else if last == nil {
 		pair, err := t.client.ReadKey(ctx, meta.GetRemovedDirectoryKey(n.number))

@@ -13,5 +13,6 @@ func (w *Writer) MustBeSynchronous(offset uint64) bool { return w.commits.IsComm
 
 // NoteWrittenData follows each successful write to the file name.
 func (w *Writer) NoteWrittenData(name string, offset uint64, data []byte) {
+	w.hasAcceptedWrite.Store(true)
 	w.commits.NoteWrite(name, offset, data)
 }

@@ -45,7 +45,8 @@ func (f *File) NoteRefusedChange(w *Writer, errno syscall.Errno) {
 }
 
 // NoteQuotaRefusal is NoteRefusedChange for EDQUOT, which programs meet without any fault. The file has no gap yet, so it gets the mark
-// of an update: LevelDB takes a log that it cannot read for an empty one. Another write shows that the program ignores the error.
+// of an update: LevelDB takes a log that it cannot read for an empty one. Another write shows that the program ignores the error,
+// and a close that the output will not be completed.
 func (f *File) NoteQuotaRefusal(w *Writer, change ChangeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -60,6 +61,11 @@ func (f *File) noteIgnoredQuota(w *Writer) {
 	if w.refusedChange = 0; !w.isLockHolder && w.writeKind > meta.Update && w.refusal != 0 {
 		f.addLoss(meta.ConfirmedLoss, w.writeKind)
 	}
+}
+
+// isUnchangedAppendTarget reports whether the file still has exactly the content that it had before w was opened for appending.
+func (w *Writer) isUnchangedAppendTarget() bool {
+	return w.access.IsAppend && !w.access.Creates && !w.access.Truncates && !w.hasAcceptedWrite.Load()
 }
 
 // ForgetRefusal follows a truncation or an accept that has removed the mark of a refused write.
@@ -116,6 +122,9 @@ func (f *File) NoteFailedFill(w *Writer) {
 
 // markFailedChanges precedes the end of a close by a writer. It returns the errno of that close, which then saves nothing, or 0.
 func (f *File) markFailedChanges(w *Writer) (errno syscall.Errno) {
+	if w.refusedChange != 0 && !w.isUnchangedAppendTarget() { // Its last write is missing, and the program may have ignored that.
+		f.noteIgnoredQuota(w)
+	}
 	if len(w.unrepeated) > 0 || (w.hasFailedFill && max(w.kind, w.closedKind) != meta.Finished) {
 		f.noteRefusal(w, syscall.EIO)
 	}

@@ -110,6 +110,19 @@ func (f *File) NoteTruncatingOpen(w *Writer) {
 	})
 }
 
+// NoteTruncationByOpener precedes a truncation to 0 by the thread that has opened w in an earlier call. It ignores a handle that has
+// been used. The first write through w then starts an output.
+func (f *File) NoteTruncationByOpener(w *Writer) {
+	f.update(w, func() {
+		if !w.isUsed {
+			w.access.Truncates, w.hasSeenOtherWriter = true, false
+			if w.writeKind = w.access.getKind(); w.kind != meta.Finished {
+				w.kind = w.writeKind
+			}
+		}
+	})
+}
+
 // NoteWrite precedes a change of the content that returns before its publication.
 func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
 
@@ -213,6 +226,7 @@ func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
 func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno) {
 	f.update(w, func() {
 		w.runningCloseCount, w.hasClosed, w.isCloseDeferred = w.runningCloseCount+1, true, false
+		w.hasOnlyReadOnlyMappings = false
 		if isWriter || isLast {
 			errno = f.markFailedChanges(w)
 		}
@@ -251,8 +265,26 @@ func (f *File) closeLast(w *Writer) {
 // NoteWritableFill precedes the reply with a page that a program can store to. A mapping outlasts the last close, and continues its output.
 func (f *File) NoteWritableFill(w *Writer) {
 	f.update(w, func() {
-		w.hasWritablePages = true
-		w.reopen()
+		if !w.hasOnlyReadOnlyMappings {
+			w.hasWritablePages = true
+			w.reopen()
+		}
+	})
+}
+
+// DependsOnMappings reports whether NoteMappings would have an effect. Unless isNewFiller, an earlier call of that still applies.
+func (f *File) DependsOnMappings(w *Writer, isNewFiller bool) (depends bool) {
+	f.update(w, func() { depends = w.closedKind != meta.Finished && (isNewFiller || !w.hasOnlyReadOnlyMappings) })
+	return depends
+}
+
+// NoteMappings follows a presumed last close. areReadOnly means that mappings which allow no store explain the absence of the release.
+// Their pages do not continue the output. After an mprotect, meta.Inode.WriterHasPages stands for the stores until NoteWriteback.
+func (f *File) NoteMappings(w *Writer, areReadOnly bool) {
+	f.update(w, func() {
+		if w.hasOnlyReadOnlyMappings = areReadOnly && w.closedKind != meta.Finished; w.hasOnlyReadOnlyMappings {
+			w.hasWritablePages = false
+		}
 	})
 }
 

@@ -8,6 +8,12 @@ import "github.com/leasefs/leasefs/internal/meta"
 
 // sharesLog reports whether w appends to a shared log.
 func (w *Writer) sharesLog(record *meta.Inode, incarnation uint64) bool {
+	if w.kind == meta.Finished && !record.IsSharedLog {
+		// Only an open descriptor counts, and only beside an appender that has come since the file was last emptied.
+		if w.isReleased || w.isPresumedClosed || !record.Appenders.HasChanged {
+			return false
+		}
+	}
 	ownCount := min(int(GetEntry(record, incarnation)), 1)
 	isThirdTurn := record.Appenders.HasChanged && record.Appenders.LastNode != w.access.Node && ownCount == 0
 	return w.access.IsAppend && (record.IsSharedLog || w.hasSeenOtherWriter || len(record.UnfinishedWriters) > ownCount || isThirdTurn)
@@ -30,4 +36,11 @@ func noteAppender(record *meta.Inode, node uint32, sharesLog bool) {
 	} else if last := record.Appenders.LastNode; node != 0 && node != last {
 		record.Appenders = meta.Appenders{LastNode: node, HasChanged: last != 0}
 	}
+}
+
+// HasLostEntry reports whether record lacks the entry that incarnation has committed, which only another node's truncation to 0 removes.
+func (f *File) HasLostEntry(record *meta.Inode, incarnation uint64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.committedKind != meta.Finished && getRevocationMark(record, incarnation) == meta.Finished
 }

@@ -135,6 +135,9 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	if change.Size != nil && in.Valid&fuse.FATTR_FH == 0 {
 		if err := o.fs.CheckNotExecuting(interruption(cancel), o.getInode(in.NodeId)); err != nil {
 			return toStatus(err)
+		} else if *change.Size == 0 {
+			call, isKnown := o.server.proc.ReadCall(interruption(cancel), in.Pid)
+			change.IsByPath = isKnown && call.SetsAttributesByPath()
 		}
 	}
 	if change.Size != nil {

@@ -24,13 +24,21 @@ func (n *inode) mayLimitReads() bool {
 	return record != nil && completeness.MayLimitReads(record)
 }
 
+// getReadLimit is completeness.GetReadLimit, except for the mark of an unlinked file whose writers on this node have outlasted their incarnation.
+func (n *inode) getReadLimit(record *meta.Inode, isWritable bool) (limit uint64, isLimited bool) {
+	if mark := record.LostWrites; mark.State == meta.PossibleLoss && mark.Writer != 0 && mark.Writer == n.open.temporaryWriter.Load() {
+		return 0, false
+	}
+	return completeness.GetReadLimit(record, isWritable)
+}
+
 // findReadLimit returns a nil error if the remembered record limits no read of h. The error is for the reads that reach limit.
 func (h *Handle) findReadLimit(s *session) (limit uint64, err error) {
 	if !h.inode.mayLimitReads() {
 		return 0, nil
 	}
 	record := h.inode.getMarkedRecord(s)
-	if limit, isLimited := completeness.GetReadLimit(record, h.options.IsWritable); isLimited {
+	if limit, isLimited := h.inode.getReadLimit(record, h.options.IsWritable); isLimited {
 		return h.reportedEnd.LowerLimit(limit), newIncompleteFileError(record)
 	}
 	return 0, nil
@@ -117,11 +125,20 @@ func (h *Handle) checkPageFill(s *session, offset uint64, length int) error {
 }
 
 // checkCloseAfterReads reports an incomplete output to a program that has stopped reading at its size, as tar and cp do.
-func (h *Handle) checkCloseAfterReads() error {
+func (h *Handle) checkCloseAfterReads(ctx context.Context) error {
 	if h.options.IsWritable || !h.hasReadUnfinishedFile.Load() {
 		return nil
 	}
-	_, err := h.findReadLimit(h.fs.session.Load())
+	s := h.fs.session.Load()
+	_, err := h.findReadLimit(s)
+	if err == nil {
+		return nil
+	}
+	// Another node can have accepted the file since the last read. A truncation also removes the mark, but replaces what h has read.
+	marked := h.inode.GetRecord()
+	if current, readErr := s.getRecord(ctx, h.inode); readErr == nil && current.Size == marked.Size && current.ModifyTime == marked.ModifyTime {
+		_, err = h.findReadLimit(s)
+	}
 	return err
 }
 
@@ -212,7 +229,7 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 	isLimited := func(isWritable bool) bool {
 		record := n.getMarkedRecord(s)
 		completeness.MarkRevokedWriters(record, &s.fs.config.Volume, func(id uint64) bool { return slices.Contains(expired, id) })
-		_, isLimited := completeness.GetReadLimit(record, isWritable)
+		_, isLimited := n.getReadLimit(record, isWritable)
 		return isLimited
 	}
 	if !n.mayLimitReads() || (len(n.listOtherWriters(s, meta.NewFile)) == 0 && !isLimited(false)) {

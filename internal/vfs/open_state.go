@@ -15,9 +15,12 @@ import (
 type openState struct {
 	locks lockrange.Table
 	// isLinkable means that the file was created without a name, and has not had one since.
-	isLinkable   atomic.Bool
-	executions   execution.File
-	writerProbes writerProbes
+	isLinkable atomic.Bool
+	openCount  atomic.Uint64
+	// temporaryWriter is an ended incarnation whose unfinished handles of the unlinked file have lost nothing, or 0.
+	temporaryWriter atomic.Uint64
+	executions      execution.File
+	writerProbes    writerProbes
 
 	mutex   sync.Mutex
 	handles handleSet

@@ -26,6 +26,8 @@ type AttributeChange struct {
 	ClearsPrivileges bool
 	// Handle is set for ftruncate, which fails like a write once the handle has failed.
 	Handle *Handle
+	// IsByPath means that a truncation to 0 without Handle is known to be a truncate(2), and not the O_TRUNC of an open.
+	IsByPath bool
 	// OwnerCheck does not apply if Size is set.
 	OwnerCheck OwnerCheck
 	// Control is set if the kernel suspends writeback until the reply, as it does for a change of Size.

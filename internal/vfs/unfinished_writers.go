@@ -58,13 +58,24 @@ func (n *inode) isProgram() bool {
 	return record != nil && record.Mode&0o111 != 0
 }
 
-// noteTruncatingOpen applies O_TRUNC. Without ATOMIC_O_TRUNC, the kernel sends that after the OPEN of thread, as a SETATTR without a handle.
-func (n *inode) noteTruncatingOpen(thread uint32) {
+// noteEmptyingWithoutHandle applies O_TRUNC to the latest handle of thread, unless isByPath. Without ATOMIC_O_TRUNC, the kernel sends
+// that flag after the OPEN, as a SETATTR without a handle.
+func (n *inode) noteEmptyingWithoutHandle(thread uint32, isByPath bool) {
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()
+	var latestSequence uint64
 	for _, h := range n.open.handles {
 		if h.options.PID == thread {
+			latestSequence = max(latestSequence, h.openSequence)
+		}
+	}
+	for _, h := range n.open.handles {
+		switch {
+		case h.options.PID != thread:
+		case h.openSequence == latestSequence && !isByPath:
 			n.completeness.NoteTruncatingOpen(&h.writer)
+		default:
+			n.completeness.NoteTruncationByOpener(&h.writer)
 		}
 	}
 }
@@ -207,6 +218,9 @@ func (n *inode) failUnfinishedHandles(s *session) {
 	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()
+	if isTemporary && slices.ContainsFunc(n.open.handles, (*Handle).isIntactWriter) && !n.completeness.HasLoss() {
+		n.open.temporaryWriter.Store(s.ID)
+	}
 	failed := n.completeness.EndIncarnation(isListed, isTemporary)
 	for _, h := range n.open.handles {
 		if slices.Contains(failed, &h.writer) {
@@ -250,10 +264,13 @@ func serveWriterProbe(s *session, probe kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(probe.Key, 1))
 	defer s.fs.table.release(n)
 	_ = n.storeRelease(s.Lifetime, s) // After a failure the entry stays, as for an open file.
-	if lock.IsEntryRequest(probe) {
+	switch lock.WriterEvent(probe.Value) {
+	case lock.EntryRemoved:
 		if err := s.restoreEntry(s.Lifetime, n); err != nil && !metacache.IsGone(err) {
 			return
 		}
+	case lock.AppenderAdded:
+		_ = s.joinSharedLog(s.Lifetime, n) // After a failure the entries stay those of outputs.
 	}
 	n.subscription.NoteProbe()
 	n.data.NoteProbe()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
 )
@@ -42,7 +43,7 @@ func (h *Handle) NoteInheritance(isInherited bool) {
 
 // requestEntries follows a truncation that has removed the entries of writers. It waits for none of them, because they may be dead.
 func (s *session) requestEntries(n *inode, writers []uint64) {
-	_ = s.locks.RequestEntries(s.Lifetime, n.GetNumber(), writers) // After a failure, the next write restores the entry.
+	_ = s.locks.InformWriters(s.Lifetime, n.GetNumber(), writers, lock.EntryRemoved) // After a failure, the next write restores the entry.
 }
 
 // restoreEntry serves requestEntries. An idle writer has nothing left in the file, so its crash must not mark what a retry writes there.
@@ -57,6 +58,14 @@ func (s *session) restoreEntry(ctx context.Context, n *inode) error {
 		return err
 	} else if isIdle && completeness.GetEntry(record, s.ID) == meta.Finished && record.Writer != s.ID && !s.appender.IsRegistered(&n.appends) {
 		n.completeness.NoteRemoteEmptying(writeCount)
+	}
+	return s.storeCompleteness(ctx, n, filedata.KeepLock)
+}
+
+// maintainCompleteness is storeCompleteness for a background task, which can see another node's truncation before its request arrives.
+func (s *session) maintainCompleteness(ctx context.Context, n *inode) error {
+	if record := n.GetRecord(); record != nil && n.open.countWriters() > 0 && n.completeness.HasLostEntry(record, s.ID) {
+		return s.restoreEntry(ctx, n)
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)
 }

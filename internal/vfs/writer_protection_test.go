@@ -99,7 +99,7 @@ func TestFenceFailsNoReaderOfAnUnlinkedFile(t *testing.T) {
 		f.partition()
 		f.rejoin()
 		_, err := reader.Read(f.t.Context(), 0, make([]byte, 1))
-		knownbug.ExpectViolation(f.t, "E102", "file is incomplete", err)
+		require.NoError(f.t, err)
 	})
 }
 
@@ -129,4 +129,18 @@ func TestOnlyARequestedSyncSavesAnOutput(t *testing.T) {
 			reader.Close()
 		})
 	}
+}
+
+func TestFenceFailsTheReaderOfAnUnlinkedFileThatLosesAWrite(t *testing.T) {
+	t.Parallel()
+	runWithFencedWriter(t, "buffered", func(f *fencedWriter) {
+		reader := openFile(f.t, f.writer, f.inode, vfs.OpenOptions{})
+		require.NoError(f.t, f.writer.Remove(f.t.Context(), meta.RootInode, "log", false))
+		time.Sleep(10 * time.Second)
+		writeByte(f.t, f.handle, false)
+		f.partition()
+		f.rejoin()
+		_, err := reader.Read(f.t.Context(), 0, make([]byte, 16))
+		require.ErrorIs(f.t, err, vfs.ErrIncompleteFile)
+	})
 }

@@ -15,7 +15,7 @@ is the exit of `Write`. It exists too because only `vfs` can fail the handle, an
 | Failure | Handle | Mark |
 |---|---|---|
 | `EIO`; `ENOSPC` that no limit has caused | Fails, except for `EIO` from a synchronous write | At once |
-| `EDQUOT` | Usable | At once, as an update, so every byte stays readable. Another write with other data makes it the mark of an output, unless the process holds an `fcntl` lock. The close of an output or new file fails |
+| `EDQUOT` | Usable | At once, as an update, so every byte stays readable. Another write with other data, or the writer's close, makes it the mark of an output, unless the process holds an `fcntl` lock. The close of an output or new file fails |
 | The reserve, and any errno that this table lacks | Usable | At once. The close of an output or new file fails too |
 | A write with `EINTR`, `EAGAIN`, `EOPNOTSUPP` or `EFAULT`; any `ftruncate` | Usable, and no `fsync` finishes it | At the writer's close, unless the same change was sent again |
 | A page fault | Usable | At the close, if the handle is unfinished |
@@ -48,7 +48,7 @@ A handled signal no longer ends a write. As on ext4, only a fatal one does.
   It also showed that the close gave `EIO` in place of `EDQUOT`, because `errors.Join` had wrapped the errno.
 
 - **The mark of an output at the first `EDQUOT`.** A model tester showed that LevelDB then ignored the `EIO` of its log, and deleted 16,034 rows. Redis did not start, and a refused `>>` failed the readers of a saved table.
-  A program that stops at the error has left no gap, so only its rename fails now. `PROGRAM > out && touch done` therefore passes a truncated file if only its last write is refused, or if all later ones start with the same 64 bytes (W100).
+  A program that stops at the error has left no gap, so only its rename failed then. That passed a file whose last write was refused, so [its close now raises the mark](../bugs/0.7-output-cut-short-by-a-quota.md), except in those three cases.
 - **A second mark at the close.** It undid an accept and a `copytruncate`.
 
 ## Cost

@@ -22,6 +22,11 @@ Two rules pull against each other: a partial file never passes for whole, and a 
 | The same after a rename on that node, if only the parent has written | Readable | The rename |
 | An unused descriptor from `mkstemp` stays open, and another one has written and closed the file | Readable after a rename on that node | That close and the rename |
 | A job's retry opens with `O_TRUNC` and `O_APPEND` beside the entry of its dead first attempt | Output | The truncation ends a shared log |
+| The same beside the open descriptor of a hung first attempt | Output | That has not written since the truncation |
+| A second node appends while the first has the log open, synced or not | Shared log | The first node's answer, which a dead one never gives |
+| A thread rewrites a file beside its own unused descriptor | Readable | The order of its opens |
+| A closed output stays mapped without write permission | Readable | `/proc/PID/maps` |
+| A quota refuses the last write, and the writer closes | Output | Nothing tells a handled error from an ignored one |
 | The kernel's periodic writeback, before Linux 6.18 | No byte is saved | No thread is in `sync` or `syncfs` |
 
 ## samtools
@@ -76,14 +81,26 @@ A link, and a rename beside a worker that had written, confirmed a close. And a 
 
 ## What remains
 
-| Case | Why |
+Each false mark has a twin that sends the same requests and must be marked, unless its row says otherwise.
+
+| Case | Twin, or other reason |
 |---|---|
-| A closed file that an idle forked child has inherited is marked, unless its node has renamed it (E103) | Until its first write, a worker that will continue the file sends what an idle one sends: nothing |
-| A synced SAM file that has only a header is marked until its close | See above |
-| One process syncs a header of another format and continues | It is an update, so only its rename fails. It equals a database's log |
-| A writer that is cut off before another node empties its file, and is then fenced, leaves no mark | It equals a dead first attempt |
-| RocksDB's info log, and a Redis log without a write since its open, are marked (E100) | They equal a job's output that has not been synced |
-| A dead node's late mark fails the rename of a rewritten file (E101) | A request names no version of the file, and the inode has none. Not attempted, because it changes the format |
-| A fence fails the read-only descriptors of an unlinked file (E102) | Not attempted |
-| An idle second mapping can keep a closed file marked (E105) | The kernel chooses the handle of a writeback, and a store names none |
+| An idle forked child has inherited a closed file that its node has not renamed (E103) | A worker that will continue the file. Until its first write, it sends nothing either |
+| A synced SAM file has only a header (E106) | samtools before its first record |
+| A program appends to its own log: ninja, Snakemake, RocksDB's `LOG` (E304, E100), or a log that is not yet shared (E48) | `PROGRAM >> out`. The runbook and the node's log now lead an owner to the file and its accept: `TestOwnerFindsAndAcceptsTheMarkedFilesOfADirectory` |
+| An idle or read-only mapping through `O_RDWR` (E105), or one that has just been unmapped (E55) | A mapping that is stored to. Neither a store, an `mprotect` nor the `munmap` of clean pages sends a request |
+| `sendfile` has just loaded pages of a file that is open with `O_RDWR` (E21) | The same calls, an `mmap` and a store to those pages |
+| A refused write is repeated (E26) | A program that ignores the error, and whose next buffer has the same bytes |
+| `umount` of an unclonable mount discards a RELEASE (E41) | `umount -f` beside dirty pages. Both only end the connection |
+| A dead node's late mark fails the rename of a rewritten file (E101) | No twin. A request names no version of the file, and the inode has none. Not attempted, because it changes the format |
+| A restore marks a file that had only an exclusive lock (E39, E40) | No twin. The lock cannot be released before the reply to a truncation, which suspends writeback, nor on a full store. Sparing locks without an entry was not attempted: a test requires that mark, and older volumes have no entries |
+| A crash leaves mapped holes charged (E331) | No twin. No key lists the files of an incarnation, so it needs a new class of keys. The file is always marked, and its accept ends the charge |
+
+These partial files pass:
+
+| Case | Twin |
+|---|---|
+| One process syncs a header of another format and continues. Only its rename fails | A database's log |
+| A writer that is cut off before another node empties its file, and is then fenced, leaves no mark | A dead first attempt |
+| A quota refuses a database's last write, or all of an append (W100) | LevelDB, Redis, and a saved table |
 | L14 | [No process is left](marks-before-errors.md#what-remains) |

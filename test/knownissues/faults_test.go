@@ -127,7 +127,9 @@ func TestFailedHolePunchFailsNoOtherDescriptor(t *testing.T) {
 	_, err := testfs.TryScript(t.Context(), "/", `fallocate --punch-hole --offset 5000 --length 500 "$1"`, path)
 	removeHook()
 	require.ErrorContains(t, err, "Input/output error")
-	knownbug.ExpectViolation(t, "E305", symptomEIO, checkCall(writer, newWriteCall("last")))
+	require.NoError(t, checkCall(writer, newWriteCall("last")))
+	writer.Require(testfs.Call{Operation: testfs.Close})
+	testfs.RequireContent(t, path, strings.Repeat("x", 100000)+"last")
 }
 
 func TestCrashReleasesTheQuotaOfMappedHoles(t *testing.T) {

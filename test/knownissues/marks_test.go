@@ -2,6 +2,7 @@ package knownissues
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,54 +36,46 @@ func TestCrashKeepsAClosedOutputThatAnIdleChildHasInherited(t *testing.T) {
 
 func TestCrashKeepsAClosedFileBesideAnUnusedDescriptor(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E301", symptomEIO, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 2)
-		testfs.WriteFile(t, c.GetMount(0, "state"), "old")
-		program := testfs.OpenInProcess(t, c.GetMount(0, "state"), os.O_RDWR)
-		program.Require(testfs.Call{Operation: testfs.Read})
-		program.Require(testfs.Call{Operation: testfs.Open, Path: c.GetMount(0, "state"), Flags: os.O_WRONLY | os.O_TRUNC})
-		program.Require(newWriteCall("complete"))
-		program.Require(testfs.Call{Operation: testfs.Close})
-		return c.checkContentAfterCrash("state", "complete")
-	})
+	c := startCluster(t, 2)
+	testfs.WriteFile(t, c.GetMount(0, "state"), "old")
+	program := testfs.OpenInProcess(t, c.GetMount(0, "state"), os.O_RDWR)
+	program.Require(testfs.Call{Operation: testfs.Read})
+	program.Require(testfs.Call{Operation: testfs.Open, Path: c.GetMount(0, "state"), Flags: os.O_WRONLY | os.O_TRUNC})
+	program.Require(newWriteCall("complete"))
+	program.Require(testfs.Call{Operation: testfs.Close})
+	require.NoError(t, c.checkContentAfterCrash("state", "complete"))
 }
 
 func TestCrashKeepsAClosedOutputWithAReadOnlyMapping(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E302", symptomEIO, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 2)
-		file := testfs.OpenFile(t, c.GetMount(0, "tmp"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
-		testfs.WriteAt(t, file, 0, "complete")
-		mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_PRIVATE)
-		require.NoError(t, err)
-		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
-		require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
-		require.NoError(t, file.Close())
-		require.NoError(t, os.Rename(c.GetMount(0, "tmp"), c.GetMount(0, "out")))
-		return c.checkContentAfterCrash("out", "complete")
-	})
+	c := startCluster(t, 2)
+	file := testfs.OpenFile(t, c.GetMount(0, "tmp"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
+	testfs.WriteAt(t, file, 0, "complete")
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
+	require.NoError(t, file.Close())
+	require.NoError(t, os.Rename(c.GetMount(0, "tmp"), c.GetMount(0, "out")))
+	require.NoError(t, c.checkContentAfterCrash("out", "complete"))
 }
 
 func TestCrashOfTheFirstAppenderKeepsASharedLogReadable(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E303", symptomEIO, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 3)
-		startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "first\n")
-		startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "second\n")
-		time.Sleep(3 * time.Second)
-		return c.checkContentAfterCrash("log", "first\nsecond\n")
-	})
+	c := startCluster(t, 3)
+	startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "first\n")
+	startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "second\n")
+	time.Sleep(3 * time.Second)
+	require.NoError(t, c.checkContentAfterCrash("log", "first\nsecond\n"))
 }
 
 func TestCrashKeepsASharedLogWithASyncedAppenderReadable(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E303", symptomEIO, maxAttemptCount, func(t *testing.T) error {
-		c := startCluster(t, 3)
-		startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "first\n").Require(testfs.Call{Operation: testfs.Fsync})
-		startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "second\n")
-		time.Sleep(3 * time.Second)
-		return c.checkContentAfterCrash("log", "first\nsecond\n")
-	})
+	c := startCluster(t, 3)
+	startWriter(t, c.GetMount(2, "log"), os.O_APPEND, "first\n").Require(testfs.Call{Operation: testfs.Fsync})
+	startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "second\n")
+	time.Sleep(3 * time.Second)
+	require.NoError(t, c.checkContentAfterCrash("log", "first\nsecond\n"))
 }
 
 func TestProgramReadsItsLogAfterACrash(t *testing.T) {
@@ -93,4 +86,48 @@ func TestProgramReadsItsLogAfterACrash(t *testing.T) {
 	c.crashNode(0)
 	_, err := os.ReadFile(c.GetMount(1, "log"))
 	knownbug.ExpectViolation(t, "E304", symptomEIO, err)
+}
+
+// These are the steps of docs/runbook.md for an owner without access to the store.
+func TestOwnerFindsAndAcceptsTheMarkedFilesOfADirectory(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "setpriv", "setfattr")
+	c := startCluster(t, 2)
+	testfs.RunScript(t, c.GetMount(0), `mkdir -p run/logs; for name in whole update logs/step; do echo old > run/$name; done; chown -R 1000 run`)
+	startWriter(t, c.GetMount(0, "run/logs/step"), os.O_APPEND, "step\n")
+	startWriter(t, c.GetMount(0, "run/update"), 0, "new")
+	c.crashNode(0)
+	require.ErrorIs(t, os.Rename(c.GetMount(1, "run"), c.GetMount(1, "archive")), unix.EIO)
+	require.Regexp(t, `inode \d+ \S+(step|update)\S+ the file is incomplete.*lost-writes accept`, c.GetNode(1).ReadLog())
+
+	const asOwner = "setpriv --reuid 1000 --regid 1000 --clear-groups "
+	listing := testfs.RunScript(t, c.GetMount(1), "LC_ALL=C "+asOwner+`find run -type f -exec sync {} + 2>&1 | cut -d "'" -f 2 | sort || true`)
+	require.Equal(t, []string{"run/logs/step", "run/update"}, strings.Fields(listing))
+	testfs.RunScript(t, c.GetMount(1), asOwner+"setfattr -x user.leasefs.lost_writes run/logs/step run/update")
+	require.NoError(t, os.Rename(c.GetMount(1, "run"), c.GetMount(1, "archive")))
+}
+
+func TestCrashKeepsAClosedOutputThatIsLoadedAfterItsClose(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	file := testfs.OpenFile(t, c.GetMount(0, "out"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
+	testfs.WriteAt(t, file, 0, "complete")
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	require.NoError(t, file.Close())
+	require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
+	require.NoError(t, c.checkContentAfterCrash("out", "complete"))
+}
+
+func TestCrashKeepsAClosedFileThatWasTruncatedByPathBesideAnUnusedDescriptor(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	c := startCluster(t, 2)
+	testfs.WriteFile(t, c.GetMount(0, "state"), "old")
+	// The child exits after the shell.
+	require.Empty(t, testfs.StartShell(t, c.GetMount(0)).Execute(`cd "$1"; perl -e 'open(my $unused, "+<", "state") or die; truncate("state", 0) or die;
+		if (!fork) { sleep 1 while kill 0, $ARGV[0]; exit }' $$; printf complete >> state`))
+	require.NoError(t, c.checkContentAfterCrash("state", "complete"))
 }

@@ -133,19 +133,15 @@ func TestSyncFinishesASAMHeaderThroughAReadWriteDescriptor(t *testing.T) {
 // Slurm opens a requeued job's output with these flags, while the first attempt can still be running.
 func TestRetryBesideAHungAppenderIsAnOutput(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "W101", "is readable", 4, func(t *testing.T) error {
-		cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
-		testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND).Require(newWriteCall([]byte("first")))
-		time.Sleep(time.Second)
-		retry := testfs.OpenInProcess(t, cluster.GetMount(1, "output"), unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
-		time.Sleep(time.Second)
-		retry.Require(newWriteCall([]byte("part")))
-		time.Sleep(2 * time.Second)
-		cluster.GetNode(1).Kill()
-		require.ErrorIs(t, unix.Rename(cluster.GetMount(2, "output"), cluster.GetMount(2, "renamed")), unix.EIO)
-		if _, err := os.ReadFile(cluster.GetMount(2, "output")); err == nil {
-			return errors.New("the partial output is readable")
-		}
-		return nil
-	})
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND).Require(newWriteCall([]byte("first")))
+	time.Sleep(time.Second)
+	retry := testfs.OpenInProcess(t, cluster.GetMount(1, "output"), unix.O_WRONLY|unix.O_TRUNC|unix.O_APPEND)
+	time.Sleep(time.Second)
+	retry.Require(newWriteCall([]byte("part")))
+	time.Sleep(2 * time.Second)
+	cluster.GetNode(1).Kill()
+	require.ErrorIs(t, unix.Rename(cluster.GetMount(2, "output"), cluster.GetMount(2, "renamed")), unix.EIO)
+	_, err := os.ReadFile(cluster.GetMount(2, "output"))
+	require.ErrorIs(t, err, unix.EIO)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -122,9 +121,5 @@ func TestReaderClosesAnOutputThatAnotherNodeHasAccepted(t *testing.T) {
 	_, err = reader.Read(make([]byte, len("saved")))
 	require.NoError(t, err)
 	require.NoError(t, syscall.Removexattr(cluster.GetMount(2, "output"), meta.LostWritesXattr))
-	var violations []error
-	if err := reader.Close(); err != nil {
-		violations = append(violations, err)
-	}
-	knownbug.ExpectRareViolations(t, "E202", "input/output error", 1, violations)
+	require.NoError(t, reader.Close())
 }

@@ -142,7 +142,7 @@ func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) (isFenc
 	a.planWithdrawal(b, operation)
 	defer b.isUnregistering.Store(false)
 	_, err := a.config.Transactions.Commit(operation)
-	if err != nil {
+	if b.isKeyChangeRefused.Store(errors.Is(err, kv.ErrStoreFull)); err != nil {
 		b.registeredAppender.Store(a)
 	} else {
 		b.isAnnounced.Store(false)
@@ -176,6 +176,15 @@ func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
 	var operation kv.Operation
 	if a.planUnregistration(b, &operation) && a.commitAppenderKey(b, &operation) {
 		return kv.ErrFenced // The revocation of the key marks the file.
+	}
+	return nil
+}
+
+// CheckKeyDeletion follows the Sync for an fsync or close. It returns a retained kv.ErrStoreFull if the store has kept an appender key
+// that stands for nothing, because its revocation would mark the file.
+func (a *Appender) CheckKeyDeletion(b *Buffer) error {
+	if b.isKeyChangeRefused.Load() && a.MayHaveKey(b) && !b.isPending.Load() && !b.completeness.NeedsEntry(b.inode.GetRecord(), a.incarnation.ID) {
+		return retention.Postpone(kv.ErrStoreFull)
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type Buffer struct {
 	registeredAppender atomic.Pointer[Appender]
 	// isUnregistering means that the deletion of that key is running. It is written under publishing.
 	isUnregistering atomic.Bool
+	// isKeyChangeRefused means that a full store has refused the latest commitAppenderKey. It is written under publishing.
+	isKeyChangeRefused atomic.Bool
 	// mayDelayAppends means that the key of registeredAppender is active. It is written under publishing, and cleared under mutex too.
 	mayDelayAppends atomic.Bool
 	// isAnnounced means that the meta.ClassUnsavedAppend key exists. It is written under publishing.

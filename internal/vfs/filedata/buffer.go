@@ -3,7 +3,6 @@ package filedata
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"syscall"
 
@@ -95,7 +94,7 @@ func (w *Writer) MarkModified(record *meta.Inode, clearsPrivileges bool) {
 func (w *Writer) discardBuffer(n *File, cause error) {
 	if n.buffer.HasWrites {
 		w.files.ReportLostWrites(n.inode, cause)
-	} else if !n.isModifying || (!errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, kv.ErrStoreFull)) { // Other errors can leave the outcome unknown.
+	} else if !n.isModifying || retention.Classify(cause) == retention.None { // The lack of a resource precedes the commit. Other errors can leave its outcome unknown.
 		w.files.ReportFailedPublication(n.inode, cause)
 	}
 	w.closeBuffer(n)

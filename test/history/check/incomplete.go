@@ -30,8 +30,8 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 			return false
 		}
 		switch o.Workload {
-		case history.Durable, history.Archives:
-			return isFailedWrite(o)
+		case history.Durable, history.Archives: // A new file that a quota has cut short is no whole output either.
+			return isFailedWrite(o) || (o.Action == history.Write && o.CloseError == quotaExceeded)
 		case history.Appends, history.SplitAppends, history.Mixed:
 			return isFailedWrite(o) && !isSharedLogAt(o.GetStart(), file, operations)
 		case history.Versions:

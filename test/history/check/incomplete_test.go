@@ -24,6 +24,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	refusedAppend.Error = quotaExceeded
 	refusedClose := refusedWrite
 	refusedClose.CloseError = quotaExceeded
+	refusedLogClose := refusedAppend
+	refusedLogClose.CloseError = quotaExceeded
 	unclosedWrite := refusedWrite
 	unclosedWrite.CloseError = "EIO"
 	for name, testCase := range map[string]struct {
@@ -33,7 +35,8 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 		"failed write":                 {[]operation{withFailure(write), read}, true},
 		"EDQUOT":                       {[]operation{refusedWrite, fault, read}, false},
 		"EDQUOT and a failed close":    {[]operation{unclosedWrite, read}, true},
-		"EDQUOT from the close too":    {[]operation{refusedClose, read}, false},
+		"EDQUOT from the close too":    {[]operation{refusedClose, read}, true},
+		"EDQUOT from a log's close":    {[]operation{refusedLogClose, logRead}, false},
 		"EDQUOT of a new log":          {[]operation{refusedAppend, logRead}, false},
 		"EDQUOT of a shared log":       {[]operation{record, withNode(record, 1), record, refusedAppend, logRead}, false},
 		"acknowledged write":           {[]operation{write, fault, read}, false},

@@ -1,0 +1,6 @@
+# A retry's partial output was readable beside a hung appender
+
+- **Found by:** a tester (a model); W101. The retry opened with `O_TRUNC` and `O_APPEND`, and its node crashed.
+- **Cause:** read from the code. Two appenders put the file into shared append mode, whose truncation removed the first one's entry without telling its node. That node restored the entry beside the retry's, which made a shared log.
+- **Fix:** that truncation tells the writers too. A maintenance pass that finds its entry missing acts as if it had been told, so the order of the two no longer matters. A finished handle shares a log only beside an appender that has come since the truncation.
+- **Test:** `TestRetryBesideAHungAppenderIsAnOutput`, `TestEntriesOfTwoAppenders`.

@@ -105,6 +105,7 @@ type Allocator struct {
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
 	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}, isOpen: func(uint64) bool { return true }}
 	a.stripes, a.skipCredit = incarnation.Writer.GetStripeMonitor(), maxSkipCredit
+	incarnation.EnableResumption(a.OwnsBlock)
 	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }

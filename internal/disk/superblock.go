@@ -45,6 +45,7 @@ func (d *Device) ReadSuperblock() (Superblock, error) {
 	}
 	superblock, err := decodeSuperblock(block)
 	if err == nil && d.IsRemote() {
+		d.remote.SetVolumeID(uuidOffset, superblock.UUID[:])
 		err = d.remote.CheckLabels()
 	}
 	if err != nil {

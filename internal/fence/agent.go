@@ -49,6 +49,8 @@ type agentTarget struct {
 	// BootID and the random ProcessToken are absent before format 4.
 	BootID       string `json:"boot_id,omitempty"`
 	ProcessToken int64  `json:"process_token,omitempty"`
+	// IsResumable is set for an NBD disk, except by leasefs 0.6 and older.
+	IsResumable bool `json:"resumable,omitempty"`
 }
 
 func (t agentTarget) String() string {
@@ -76,7 +78,7 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 		local: agentTarget{
 			diskIdentity: localDisk,
 			Agent:        filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
-			OptionsDigest: computeOptionsDigest(config.AgentOptions), BootID: bootID, ProcessToken: rand.Int64(),
+			OptionsDigest: computeOptionsDigest(config.AgentOptions), BootID: bootID, ProcessToken: rand.Int64(), IsResumable: device.IsRemote(),
 		},
 		lockOffset: int64(binary.BigEndian.Uint64(digest[:]) >> 1),
 	}, nil

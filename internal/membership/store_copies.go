@@ -46,6 +46,9 @@ func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume
 	} else if recoveryID != volume.RecoveryID {
 		return 0, ErrConcurrentRecovery
 	}
+	if err := fenceResumableNodes(ctx, config); err != nil {
+		return 0, err
+	}
 	slots, err := ReadOpenSlots(ctx, config.Disk, volume, storedGeneration)
 	if err != nil {
 		return 0, err

@@ -34,7 +34,9 @@ const (
 	minMemoryLimit = 32 << 20
 	joinTimeout    = time.Minute
 	leaveTimeout   = 10 * time.Second
-	hotInodeCount  = 20
+	// leaveCancelTimeout is how long a leave may take to return after leaveTimeout.
+	leaveCancelTimeout = 2 * time.Second
+	hotInodeCount      = 20
 )
 
 // Config describes a mount.
@@ -284,8 +286,16 @@ func (e *environment) serve(ctx context.Context, current *mount) error {
 func leaveVolume(fs *vfs.FileSystem) error {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
-	if err := fs.Close(ctx); err != nil {
-		return fmt.Errorf("leave the volume: %w", err)
+	// Close waits for each disk write, which has no timeout. Without a recorded leave, a fence ends such writes, as after a crash.
+	closed := make(chan error, 1)
+	go func() { closed <- fs.Close(ctx) }()
+	select {
+	case err := <-closed:
+		if err != nil {
+			return fmt.Errorf("leave the volume: %w", err)
+		}
+	case <-time.After(leaveTimeout + leaveCancelTimeout):
+		return fmt.Errorf("leave the volume: the disk has not answered for %s, so another node or the next mount has to fence this one", leaveTimeout)
 	}
 	slog.Info("left the volume")
 	return nil

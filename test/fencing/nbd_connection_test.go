@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,10 +53,12 @@ func TestMountsRecoverFromCrashOfServer(t *testing.T) {
 	})
 
 	volume.startServers()
-	waitForLogText(t, first.Process, "joined the volume", 2)
-	waitForLogText(t, second.Process, "joined the volume", 2)
-	requireRejoin(t, second.mount, first.mount)
+	testfs.WriteFile(t, first.mount+"/first", "first")
+	testfs.WriteFile(t, second.mount+"/second", "second")
+	requireContent(t, second.mount+"/first", "first")
+	requireContent(t, first.mount+"/second", "second")
 	requireContent(t, second.mount+"/saved", "saved")
+	require.Equal(t, 2, strings.Count(first.ReadLog()+second.ReadLog(), "joined the volume"))
 }
 
 func TestNodeDoesNotReconnectToAnotherDisk(t *testing.T) {

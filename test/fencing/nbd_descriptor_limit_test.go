@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -32,4 +33,23 @@ func TestNBDServerOutlastsItsDescriptorLimit(t *testing.T) {
 		return strings.Count(log, `"NBD connection ended" node=b`) == descriptorLimit
 	})
 	testfs.WriteFile(t, v.startNode("b").mount+"/file", "content")
+}
+
+func TestIdleConnectionsLeaveTheNBDServerItsDescriptors(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit = 128
+	testfs.SkipWithoutPrograms(t, "prlimit")
+	v := createNBDSite(t).createVolume("volume", 1)
+	v.stopServers()
+	server := v.servers[0]
+	server.process = harness.StartProgram(t, nil, "prlimit", fmt.Sprint("--nofile=", descriptorLimit), harness.GetBinary(t), "fence", "nbd-server",
+		"--disk", server.diskPath, "--certificate-file", v.certificatePath, "--control-listen", server.controlAddress,
+		"--export", "a="+server.exportAddresses["a"], "--export", "b="+server.exportAddresses["b"])
+	harness.WaitUntil(t, "the server answers", func() bool { return v.runAgent("status", "a") == agentExitCodeOff })
+	for range descriptorLimit {
+		dialAddress(t, server.exportAddresses["b"])
+		dialAddress(t, server.controlAddress)
+	}
+	testfs.WriteFile(t, v.startNode("a").mount+"/file", "content")
+	require.NotContains(t, server.process.ReadLog(), "too many open files")
 }

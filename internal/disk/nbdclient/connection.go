@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/disk/straggler"
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The transmission phase of the NBD protocol, with simple replies. A command includes its flags.
@@ -34,6 +36,8 @@ type request struct {
 	startTick   int
 	measurement straggler.Request
 	result      chan error
+	// record is the zero value for a read.
+	record writeRecord
 }
 
 func (r *request) finish(err error) {
@@ -50,14 +54,17 @@ func (r *request) waitForReply() error {
 	return err
 }
 
-func (r *request) queue(stream *rawio.Stream, cookie uint64) {
-	var header [requestHeaderBytes]byte
+func (r *request) encodeHeader(cookie uint64) (header [requestHeaderBytes]byte) {
 	binary.BigEndian.PutUint32(header[0:], requestMagic)
 	binary.BigEndian.PutUint32(header[4:], r.command)
 	binary.BigEndian.PutUint64(header[8:], cookie)
 	binary.BigEndian.PutUint64(header[16:], uint64(r.offset))
 	binary.BigEndian.PutUint32(header[24:], uint32(len(r.buffer)))
-	if r.command == commandRead {
+	return header
+}
+
+func (r *request) queue(stream *rawio.Stream, cookie uint64) {
+	if header := r.encodeHeader(cookie); r.command == commandRead {
 		stream.Queue(header[:], nil)
 	} else {
 		stream.Queue(header[:], r.buffer)
@@ -78,6 +85,12 @@ type connection struct {
 	// lifetime ends when err is set.
 	lifetime context.Context
 	end      context.CancelFunc
+	// identity is nil if a restarted server's stripe cannot be checked.
+	identity atomic.Pointer[stripeIdentity]
+	// confirmedServerID is that of the next SessionRequest, or nil.
+	confirmedServerID atomic.Pointer[string]
+	// hasServerRestarted means that export describes an earlier server process.
+	hasServerRestarted atomic.Bool
 
 	mutex sync.Mutex
 	// link is nil while resumeSession runs.
@@ -87,27 +100,39 @@ type connection struct {
 	// silentTicks counts the ticks without a link or with pending requests, since the last reply.
 	tickCount, silentTicks, replyTimeoutTicks int
 	err                                       error
+	// owner is nil unless a member writes through the session.
+	owner Owner
+	// recentWrites is a ring of the latest of writeCount acknowledged writes.
+	recentWrites [recentWriteCount]writeRecord
+	writeCount   int
 }
 
-// link is one TCP connection. connection.mutex guards the fields after stream.
+// link is one TCP connection. connection.mutex guards the fields after isProvisional.
 type link struct {
-	connection *connection
-	stream     *rawio.Stream
+	connection    *connection
+	stream        *rawio.Stream
+	isProvisional bool
 
 	// receivingCookie identifies the request whose data comes next, or is 0 if a header does. unfilled is the rest of its buffer.
 	receivingCookie uint64
 	unfilled        []byte
 	silentTicks     int
 	isClosed        bool
+	// cancelConfirmation is nil without a call of confirmAccess.
+	cancelConfirmation context.CancelFunc
 }
 
 func (c *connection) sendRequest(command uint32, buffer []byte, offset int64) *request {
-	return c.sendMeasuredRequest(command, buffer, offset, straggler.Request{})
+	return c.sendMeasuredRequest(command, buffer, offset, 0, straggler.Request{})
 }
 
-func (c *connection) sendMeasuredRequest(command uint32, buffer []byte, offset int64, measurement straggler.Request) *request {
+// sendMeasuredRequest sends a request for offset of the stripe, which is diskOffset of the whole disk.
+func (c *connection) sendMeasuredRequest(command uint32, buffer []byte, offset, diskOffset int64, measurement straggler.Request) *request {
 	r := requestPool.Get().(*request) //nolint:forcetypeassert // The pool has one type.
-	r.command, r.buffer, r.offset, r.measurement = command, buffer, offset, measurement
+	r.command, r.buffer, r.offset, r.measurement, r.record = command, buffer, offset, measurement, writeRecord{}
+	if command != commandRead {
+		r.record = writeRecord{stripeOffset: offset, diskOffset: diskOffset, length: len(buffer), checksum: computeFirstChecksum(buffer), startedAt: wait.GetMonotonicTime()}
+	}
 	if cookie, l, err := c.registerRequest(r); err != nil {
 		r.finish(err)
 	} else if l != nil { // Any later link gets the request from startLink.
@@ -123,6 +148,9 @@ func (c *connection) registerRequest(r *request) (cookie uint64, l *link, err er
 	if c.err == nil {
 		c.lastCookie++
 		c.pending[c.lastCookie], r.startTick = r, c.tickCount
+	}
+	if c.isWithheld(r) {
+		return c.lastCookie, nil, c.err
 	}
 	return c.lastCookie, c.link, c.err
 }
@@ -162,7 +190,11 @@ func (l *link) Receive(input []byte) (consumed int, err error) {
 		if consumed, l.unfilled = consumed+length, l.unfilled[length:]; len(l.unfilled) > 0 {
 			return consumed, nil
 		}
-		c.pending[l.receivingCookie].finish(c.convertErrno(errno))
+		r := c.pending[l.receivingCookie]
+		if r.command != commandRead {
+			c.recordWrite(r.record, errno == 0)
+		}
+		r.finish(c.convertErrno(errno))
 		delete(c.pending, l.receivingCookie)
 		l.receivingCookie, l.unfilled = 0, nil
 	}
@@ -185,6 +217,9 @@ func (l *link) HandleClose(cause error) {
 	c := l.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if l.cancelConfirmation != nil {
+		l.cancelConfirmation()
+	}
 	if l.isClosed = true; c.link == l {
 		c.link = nil
 		c.failExpiredReads()

@@ -9,7 +9,7 @@
 //   - A server resumes only the export's latest session, and not after its node was switched off. So a process that
 //     was fenced or replaced cannot write with the access of its successor.
 //
-// Only Reconnect replaces a session that has ended.
+// A session also outlives its server process; see restart.go. Only Reconnect replaces a session that has ended.
 //
 // Lock order: connection.mutex, then that of a rawio.Stream or of the straggler.Monitor.
 package nbdclient
@@ -21,6 +21,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -102,10 +103,10 @@ func connectStripes(addresses []string, tlsConfig *tls.Config) (*stripeSet, erro
 	return set, nil
 }
 
-// Reconnect replaces all connections if one is lost. No write may run, and no other Reconnect, WriteLabels or Close.
+// Reconnect replaces all connections if one is lost, or its server has restarted. No write may run, and no other Reconnect, WriteLabels or Close.
 // verify gets the new connections before any other caller, and must reject another disk.
 func (d *Disk) Reconnect(verify func(candidate *Disk) error) error {
-	if d.CheckConnections() == nil {
+	if d.CheckConnections() == nil && !slices.ContainsFunc(d.current.Load().stripes, func(c *connection) bool { return c.hasServerRestarted.Load() }) {
 		return nil
 	}
 	d.Close()
@@ -189,7 +190,7 @@ func (s *stripeSet) transfer(command uint32, buffer []byte, offset int64, monito
 			row++
 		}
 		index := int(unit % stripeCount)
-		requests = append(requests, s.stripes[index].sendMeasuredRequest(command, buffer[:length], row*StripeUnit+unitOffset, monitor.StartRequest(index, kind)))
+		requests = append(requests, s.stripes[index].sendMeasuredRequest(command, buffer[:length], row*StripeUnit+unitOffset, offset, monitor.StartRequest(index, kind)))
 		buffer, offset = buffer[length:], offset+length
 	}
 	for _, r := range requests {

@@ -2,14 +2,12 @@ package nbdclient
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/google/uuid"
@@ -32,6 +30,8 @@ const (
 type exportInfo struct {
 	size        int64
 	description ExportDescription
+	// isProvisional means that the server has restarted, and has not yet switched the export.
+	isProvisional bool
 }
 
 // connect starts a session.
@@ -54,7 +54,7 @@ func connect(address, exportName string, config *tls.Config) (*connection, error
 		return nil, errors.Join(err, claim.Close())
 	}
 	c.lifetime, c.end = context.WithCancel(context.Background())
-	if !c.startLink(stream) {
+	if !c.startLink(stream, c.export) {
 		go c.resumeSession(ErrConnectionLost)
 	}
 	go c.enforceDeadlines()
@@ -76,24 +76,21 @@ func (c *connection) dialExport(dialTimeout time.Duration) (stream *rawio.Stream
 	if err != nil {
 		return nil, export, err
 	}
-	if err := requestSession(server, c.session); err != nil {
+	isProvisional, err := requestSession(server, c.session)
+	if err != nil {
 		return nil, export, err
 	}
 	if export, err = negotiateExport(server, c.exportName); err != nil {
 		return nil, export, err
 	}
+	if export.isProvisional = isProvisional; isProvisional {
+		c.hasServerRestarted.Store(true)
+		if err := c.checkIdentity(server, export); err != nil {
+			return nil, export, err
+		}
+	}
 	stream, err = rawio.NewStream(server, inputBufferBytes)
 	return stream, export, err
-}
-
-// claimAddress binds an abstract socket name, so that a second process on this host, such as fsck, cannot
-// replace the connection of a mount.
-func claimAddress(address *net.TCPAddr) (net.PacketConn, error) {
-	claim, err := net.ListenPacket("unixgram", fmt.Sprintf("@leasefs-nbd-%x", sha256.Sum256([]byte(address.String()))))
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return nil, errors.New("this host is already connected to that port, and each process needs its own export")
-	}
-	return claim, err
 }
 
 func sendOption(socket io.Writer, option uint32, data []byte) error {

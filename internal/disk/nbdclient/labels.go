@@ -38,6 +38,11 @@ func readLabel(stripe *connection, offset int64) (stored label, err error) {
 	return stored, err
 }
 
+func (c *connection) setLabel(stored label) {
+	value, _ := binary.Append(nil, binary.LittleEndian, stored) // A label has a fixed size.
+	c.identity.Store(&stripeIdentity{stored.Row * StripeUnit, value})
+}
+
 // HasLocator reports whether read returns the copy of a label of diskID in block 1. block is an aligned buffer of 4,096 bytes.
 func HasLocator(read func(block []byte, offset int64) error, block []byte, diskID [16]byte) (bool, error) {
 	if err := read(block, locatorOffset); err != nil {
@@ -84,6 +89,7 @@ func (s *stripeSet) readLabels() error {
 			return err
 		}
 		if expected.StripeIndex = uint32(index); actual == expected {
+			stripe.setLabel(expected)
 			continue
 		}
 		content := "no stripe of this volume"
@@ -154,6 +160,7 @@ func (d *Disk) writeLabels(diskID [16]byte, usedBytes int64, write blockWriter) 
 			if err := writeLabel(write, index, set.labelRow*StripeUnit, own); err != nil {
 				return err
 			}
+			set.stripes[index].setLabel(own)
 		}
 	}
 	if err := writeLabel(write, 0, locatorOffset, locator); err != nil {

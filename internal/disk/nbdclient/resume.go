@@ -1,12 +1,12 @@
 package nbdclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/eventloop"
@@ -70,14 +70,17 @@ func (c *connection) failExpiredReads() {
 	}
 }
 
-// resumeSession replaces a lost link. It ends the connection if the server refuses, or if no server listens, because a
-// session does not outlive its server process. At most one call runs at a time.
+// resumeSession replaces a lost link. It ends the connection only if the server refuses. At most one call runs at a time.
 func (c *connection) resumeSession(cause error) {
 	slog.Warn("resuming the connection to an NBD server", "server", c.address, "cause", cause)
 	for wait.Sleep(c.lifetime, resumeDelay) == nil {
 		c.session.Attempt++
-		stream, _, err := c.dialExport(resumeDialTimeout)
-		if errors.Is(err, errRefused) || errors.Is(err, syscall.ECONNREFUSED) {
+		c.session.ConfirmedServerID = ""
+		if serverID := c.confirmedServerID.Swap(nil); serverID != nil {
+			c.session.ConfirmedServerID = *serverID
+		}
+		stream, export, err := c.dialExport(resumeDialTimeout)
+		if errors.Is(err, errRefused) || errors.Is(err, errNoIdentity) {
 			slog.Error("cannot resume the connection to an NBD server", "server", c.address, "error", err)
 			c.close(err)
 		} else if err != nil {
@@ -85,22 +88,29 @@ func (c *connection) resumeSession(cause error) {
 				slog.Warn("still resuming the connection to an NBD server", "server", c.address, "error", err)
 			}
 			cause = err
-		} else if c.startLink(stream) {
-			slog.Info("resumed the connection to an NBD server", "server", c.address)
+		} else if c.startLink(stream, export) {
+			slog.Info("resumed the connection to an NBD server", "server", c.address, "provisional", export.isProvisional)
 			return
 		}
 	}
 }
 
 // startLink takes over stream, and sends every pending request on it. It reports false if stream or the connection has ended.
-func (c *connection) startLink(stream *rawio.Stream) (isStarted bool) {
-	l := &link{connection: c, stream: stream}
+func (c *connection) startLink(stream *rawio.Stream, export exportInfo) (isStarted bool) {
+	l := &link{connection: c, stream: stream, isProvisional: export.isProvisional}
 	stream.Start(eventloop.Main, l)
 	c.mutex.Lock()
 	if isStarted = c.err == nil && !l.isClosed; isStarted {
 		c.link = l
 		for _, cookie := range slices.Sorted(maps.Keys(c.pending)) {
-			c.pending[cookie].queue(stream, cookie)
+			if r := c.pending[cookie]; !c.isWithheld(r) {
+				r.queue(stream, cookie)
+			}
+		}
+		if l.isProvisional && c.owner != nil {
+			ctx, cancel := context.WithCancel(c.lifetime)
+			l.cancelConfirmation = cancel
+			go c.confirmAccess(ctx, l, c.owner, export.description.ServerID)
 		}
 	}
 	if c.mutex.Unlock(); isStarted {
@@ -109,6 +119,11 @@ func (c *connection) startLink(stream *rawio.Stream) (isStarted bool) {
 		stream.Close(ErrConnectionLost)
 	}
 	return isStarted
+}
+
+// isWithheld requires mutex. It reports whether r waits for a later link. Without an owner a write is sent, and rejected.
+func (c *connection) isWithheld(r *request) bool {
+	return c.link == nil || (r.command != commandRead && c.link.isProvisional && c.owner != nil)
 }
 
 // checkHealth returns an error if the connection has ended, has no link, or has requests without replies.

@@ -46,6 +46,7 @@ type stripe struct {
 	exportName string
 	serverID   string
 	tlsConfig  *tls.Config
+	handshakes *handshakeSet
 }
 
 // export serves the disk to one node, over one connection at a time. That survives a switch, so the node can
@@ -59,6 +60,8 @@ type export struct {
 
 	mutex sync.Mutex
 	state exportState
+	// wasSwitched is set by the first switch in this process.
+	wasSwitched bool
 	// current is the last admitted connection, or nil. admittedGeneration is the generation of that time.
 	current            *client
 	admittedGeneration uint64
@@ -68,6 +71,8 @@ type export struct {
 type client struct {
 	socket  net.Conn
 	session nbdclient.SessionRequest
+	// isProvisional means that the session is from an earlier server process, and has never had write access in this one.
+	isProvisional bool
 	// ended is closed once none of its requests is running or can start. That does not need export.mutex.
 	ended chan struct{}
 }
@@ -92,7 +97,9 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		e.stripe.handshakes.add(connection)
 		handlers.Go(func() {
+			defer e.stripe.handshakes.remove(connection)
 			log := slog.With("node", e.nodeName, "address", connection.RemoteAddr().String())
 			log.Info("NBD connection")
 			defer connection.Close()
@@ -118,6 +125,7 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 	if err != nil {
 		return err
 	}
+	e.stripe.handshakes.remove(connection)
 	request, firstOption, err := nbdclient.ReadSessionRequest(session)
 	if errors.Is(err, io.EOF) { // The client is nbdclient.CheckServers.
 		return nil
@@ -128,7 +136,7 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 	defer close(c.ended)
 	err = e.admitConnection(ctx, c)
 	if firstOption == nil {
-		err = errors.Join(err, nbdclient.AnswerSessionRequest(session, err))
+		err = errors.Join(err, nbdclient.AnswerSessionRequest(session, c.isProvisional, err))
 	}
 	if err != nil {
 		return err
@@ -162,12 +170,19 @@ func (e *export) isInUse() bool {
 	}
 }
 
+// isUnassigned requires mutex. It reports whether no switch and no new session has followed the start of the server.
+func (e *export) isUnassigned() bool {
+	return !e.wasSwitched && (e.current == nil || e.current.isProvisional)
+}
+
 // checkAdmission requires mutex. The client has abandoned each attempt before the last admitted one.
 func (e *export) checkAdmission(request nbdclient.SessionRequest) error {
 	switch {
 	case request.Attempt == 0 && e.isInUse():
 		return errExportInUse
 	case request.Attempt == 0:
+		return nil
+	case e.isUnassigned() && (e.current == nil || request.ID != e.current.session.ID):
 		return nil
 	case e.current == nil || request.ID != e.current.session.ID || request.Attempt <= e.current.session.Attempt:
 		return errSessionReplaced
@@ -185,12 +200,34 @@ func (e *export) replaceConnection(c *client) error {
 	if err := e.checkAdmission(c.session); err != nil {
 		return err
 	}
-	if e.current != nil {
-		_ = e.current.socket.Close() // It fails only if it is closed.
-		<-e.current.ended
+	c.isProvisional = c.session.Attempt > 0 && e.isUnassigned()
+	e.endConnection()
+	if c.isProvisional && c.session.ConfirmedServerID == e.stripe.serverID {
+		c.isProvisional = false
+		e.setSwitch(true)
 	}
 	e.current, e.admittedGeneration = c, e.state.Generation
 	return nil
+}
+
+// endConnection requires mutex.
+func (e *export) endConnection() {
+	if e.current != nil {
+		_ = e.current.socket.Close() // It fails only if it is closed.
+		<-e.current.ended
+		e.current = nil
+	}
+}
+
+// setSwitch requires mutex.
+func (e *export) setSwitch(isOn bool) {
+	e.writeSwitch.Set(isOn)
+	e.state, e.wasSwitched = exportState{Writable: isOn, Generation: e.state.Generation + 1}, true
+	if isOn {
+		slog.Info("enabled writes", "node", e.nodeName)
+	} else {
+		slog.Info("disabled writes", "node", e.nodeName)
+	}
 }
 
 func (e *export) getState() (exportState, error) {
@@ -202,9 +239,7 @@ func (e *export) getState() (exportState, error) {
 func (e *export) disableWrites() (exportState, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.writeSwitch.Set(false)
-	e.state = exportState{Generation: e.state.Generation + 1}
-	slog.Info("disabled writes", "node", e.nodeName)
+	e.setSwitch(false)
 	return e.state, nil
 }
 
@@ -215,8 +250,9 @@ func (e *export) enableWrites(generation uint64) (exportState, error) {
 	if generation != e.state.Generation {
 		return e.state, errStaleGeneration
 	}
-	e.writeSwitch.Set(true)
-	e.state = exportState{Writable: true, Generation: generation + 1}
-	slog.Info("enabled writes", "node", e.nodeName)
+	if e.current != nil && e.current.isProvisional { // Its node may have been fenced by an earlier server process.
+		e.endConnection()
+	}
+	e.setSwitch(true)
 	return e.state, nil
 }

@@ -2,7 +2,8 @@
 // that operates the switches.
 //
 // When a node is reported as off, none of its writes is running and later ones fail with EPERM. All
-// nodes are off when the server starts. The control API has three fixed operations. It and each export
+// nodes are off when the server starts, and a node that is still a member then switches itself on; see package nbdclient.
+// The control API has three fixed operations. It and each export
 // require mutual TLS, and accept any certificate of the server's authority.
 package nbd
 
@@ -64,7 +65,14 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if err := unix.Flock(int(disk.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("lock disk %q, which another NBD server may be exporting: %w", config.DiskPath, err)
 	}
-	served := stripe{disk: nbdserver.NewDisk(disk), exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), tlsConfig: tlsConfig}
+	handshakes, err := newHandshakeSet()
+	if err != nil {
+		return fmt.Errorf("get the descriptor limit: %w", err)
+	}
+	served := stripe{
+		disk: nbdserver.NewDisk(disk), exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(),
+		tlsConfig: tlsConfig, handshakes: handshakes,
+	}
 	defer served.disk.Close()
 	return serveExports(ctx, config, served)
 }
@@ -75,7 +83,7 @@ func serveExports(ctx context.Context, config ServerConfig, served stripe) error
 	for nodeName := range config.Exports {
 		exports[nodeName] = newExport(nodeName, served)
 	}
-	server := &http.Server{Handler: newControlHandler(exports), ReadTimeout: requestReadTimeout}
+	server := &http.Server{Handler: newControlHandler(exports), ReadTimeout: requestReadTimeout, ConnState: served.handshakes.trackControlConnection}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(tls.NewListener(config.Control, served.tlsConfig)) })
 	context.AfterFunc(groupCtx, func() { _ = server.Close() })

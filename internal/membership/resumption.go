@@ -1,0 +1,70 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// diskOwner is the disk.Owner of an incarnation.
+type diskOwner struct {
+	incarnation *Incarnation
+	ownsBlock   func(offset int64, duration time.Duration) bool
+}
+
+// EnableResumption lets the incarnation outlast a restart of its disk server. ownsBlock is disk.Owner.OwnsBlock.
+func (i *Incarnation) EnableResumption(ownsBlock func(offset int64, duration time.Duration) bool) {
+	if writer, isResumable := i.Writer.(fence.ResumableWriter); isResumable {
+		writer.SetOwner(diskOwner{i, ownsBlock})
+	}
+}
+
+func (o diskOwner) OwnsBlock(offset int64, duration time.Duration) bool {
+	return o.ownsBlock(offset, duration)
+}
+
+// ConfirmMembership relies on the order of each fence. One in this store follows the deletion of the alive key, and
+// the last one by the recovery of another copy follows its stamp; see fenceResumableNodes.
+func (o diskOwner) ConfirmMembership(ctx context.Context) (isMember bool, err error) {
+	i := o.incarnation
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(i.Lifetime, cancel)()
+	if _, _, err = i.checkGeneration(ctx); err == nil {
+		alive, readErr := i.Client.ReadKey(ctx, meta.ClassAlive.Key(i.ID))
+		isMember, err = alive.Exists(), readErr
+	}
+	if i.Lifetime.Err() != nil {
+		return false, nil
+	}
+	return isMember, err
+}
+
+// fenceResumableNodes repeats the fences of a recovery after its stamp. Until then such a node, which may be a member of another
+// copy of the store, could regain its access through a restart of its disk server.
+func fenceResumableNodes(ctx context.Context, config Config) error {
+	retentions, err := ListRetentions(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	var fences errgroup.Group
+	isFenced := map[string]bool{}
+	for _, retention := range retentions {
+		if retention.Kind != meta.RetainedAreas || !fence.Identity(retention.FenceIdentity).IsResumable() || isFenced[retention.NodeName] {
+			continue
+		}
+		isFenced[retention.NodeName] = true
+		fences.Go(func() error {
+			if err := config.Fence.Fence(ctx, retention.FenceIdentity); err != nil {
+				return fmt.Errorf("fence node %q again: %w", retention.NodeName, err)
+			}
+			return nil
+		})
+	}
+	return fences.Wait()
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
@@ -30,6 +31,9 @@ var ErrDiskUnavailable = errors.New("the disk is unavailable")
 func isPermanent(err error) bool {
 	return errors.Is(err, ErrChecksum) || errors.Is(err, fence.ErrFenced) || errors.Is(err, io.ErrUnexpectedEOF)
 }
+
+// IsDamage reports whether err is that of a chunk with a wrong checksum, or with a sector for which the disk reports a medium error.
+func IsDamage(err error) bool { return errors.Is(err, ErrChecksum) || errors.Is(err, syscall.ENODATA) }
 
 // retryRequest calls request until it succeeds or fails permanently, or until RetryTimeout has passed since its first failure.
 // It returns the error of ctx, or kv.ErrFenced, if ctx or lifetime ends first.

@@ -15,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 	"github.com/leasefs/leasefs/test/simulation/model"
 )
@@ -63,6 +62,6 @@ func TestReadsBeforeAnUnreadableBlockDoNotWait(t *testing.T) {
 				violation = fmt.Errorf("the read of intact bytes at offset %d has taken %v", offset, duration)
 			}
 		}
-		knownbug.ExpectViolation(t, "E343", "has taken", violation)
+		require.NoError(t, violation)
 	})
 }

@@ -2,7 +2,6 @@ package filedata
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
@@ -45,7 +44,7 @@ func (w *Writer) prepareBuffer(n *File, operation *kv.Operation) (map[uint64]met
 		return nil, syscall.ENOSPC
 	}
 	extentBlocks, err := b.Prepare(w.incarnation.Lifetime, operation, nil)
-	if errors.Is(err, chunkio.ErrChecksum) && !n.isModifying && b.DropDamagedPatches(w.incarnation.Lifetime) {
+	if chunkio.IsDamage(err) && !n.isModifying && b.DropDamagedPatches(w.incarnation.Lifetime) {
 		w.files.ReportLostWrites(n.inode, err)
 		return b.Prepare(w.incarnation.Lifetime, operation, nil)
 	}

@@ -3,6 +3,7 @@ package filereader
 import (
 	"context"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
@@ -59,6 +60,7 @@ func (r *Reader) ReadCachedAndUnlock(ctx context.Context, request Request, offse
 	}
 	for _, source := range c.sources {
 		if source.Segment.WaitForLoad() != nil {
+			request.Stream.failedSegment.Store(source.GetIndex()/chunksPerSegment + 1)
 			return c.readSourcesAgain(ctx, offset, destination)
 		}
 	}
@@ -131,7 +133,8 @@ func (c *cachedRead) addToLoad(index uint64, chunk meta.Chunk) *chunkcache.Segme
 	return load
 }
 
-// startLoads releases the inode's mutex. Each load takes its own hold while the lock is still held.
+// startLoads releases the inode's mutex. Each load takes its own hold while the lock is still held. It makes
+// one attempt, because it may fail for a chunk that no read needs; readSourcesAgain repeats the rest.
 func (c *cachedRead) startLoads() {
 	r, number := c.reader, c.File.inode.GetNumber()
 	for _, load := range c.loads {
@@ -139,7 +142,7 @@ func (c *cachedRead) startLoads() {
 		hold := r.config.Horizon.Acquire()
 		go func() {
 			defer r.config.Horizon.Release(hold)
-			contents, err := r.ReadChunks(r.incarnation.Lifetime, number, load.Chunks)
+			contents, err := r.runRead(r.incarnation.Lifetime, number, func() (chunkio.Contents, error) { return chunkio.Read(r.config.Disk, load.Chunks) })
 			r.config.Chunks.FinishLoad(load, contents, err)
 		}()
 	}

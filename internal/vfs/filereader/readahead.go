@@ -12,6 +12,8 @@ import (
 // Stream detects the sequential reads through one handle. It is safe for concurrent use.
 type Stream struct {
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
+	// failedSegment is 0, or 1 plus the index of the last segment whose load has failed. Nothing is read ahead from there.
+	failedSegment atomic.Uint64
 	// isStreaming means that the stream counts in Streams.
 	isStreaming atomic.Bool
 	// isRepeated means that the file was in Streams.finished when this stream read offset 0.
@@ -71,7 +73,7 @@ func (c *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
 		end += (chunksPerSegment - end%chunksPerSegment) % chunksPerSegment
 	}
 	end = min(end, (n.inode.GetRecord().Size+meta.ChunkSize-1)/meta.ChunkSize)
-	if end <= first || r.config.Chunks.Contains(&n.chunks, end-1) {
+	if end <= first || c.Stream.failedSegment.Load() == first/chunksPerSegment+1 || r.config.Chunks.Contains(&n.chunks, end-1) {
 		return
 	}
 	if count := len(c.loads); count > 0 {

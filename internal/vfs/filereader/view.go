@@ -55,9 +55,15 @@ func copyChunk(destination []byte, offset uint64, data []byte, index uint64) {
 // ReadChunks reads chunks of the inode number. The caller holds the horizon or the exclusive lock. A fence does
 // not stop reads, so the blocks are known not to have been reused only if the incarnation is still valid.
 func (r *Reader) ReadChunks(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error) {
+	return r.runRead(ctx, number, func() (chunkio.Contents, error) {
+		return chunkio.ReadWithRetry(ctx, r.incarnation.Lifetime, r.config.Disk, chunks)
+	})
+}
+
+func (r *Reader) runRead(ctx context.Context, number uint64, read func() (chunkio.Contents, error)) (chunkio.Contents, error) {
 	start := r.incarnation.Now()
 	r.incarnation.DiskOutage.BeginRequest(start)
-	contents, readErr := chunkio.ReadWithRetry(ctx, r.incarnation.Lifetime, r.config.Disk, chunks)
+	contents, readErr := read()
 	r.incarnation.DiskOutage.EndRequest(start, r.incarnation.Now(), false) // A failing read is repeated for longer than outage.StallTimeout.
 	if err := r.incarnation.WaitUntilValid(ctx); err != nil {
 		contents.Release()

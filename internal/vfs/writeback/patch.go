@@ -3,7 +3,6 @@ package writeback
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -56,11 +55,11 @@ func (b *Buffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
 	return err
 }
 
-// DropDamagedPatches follows a WriteOut that has failed with chunkio.ErrChecksum, and reports whether it has dropped a patch. The
+// DropDamagedPatches follows a WriteOut that has failed with chunkio.IsDamage, and reports whether it has dropped a patch. The
 // chunk of such a patch keeps its blocks, so a read of the lost bytes fails instead of returning older ones.
 func (b *Buffer) DropDamagedPatches(ctx context.Context) (hasDropped bool) {
 	for _, chunk := range b.chunks {
-		if chunk.hasWaitingPatch() && errors.Is(b.loadChunk(ctx, chunk), chunkio.ErrChecksum) {
+		if chunk.hasWaitingPatch() && chunkio.IsDamage(b.loadChunk(ctx, chunk)) {
 			b.setPatch(chunk, 0, nil)
 			hasDropped = true
 		}

@@ -122,6 +122,17 @@ func (d *Device) Reopen() (*Device, error) { return d.reopen(0) }
 // process on this host has the device open in that mode, or a file system on it is mounted.
 func (d *Device) ReopenExclusive() (*Device, error) { return d.reopen(unix.O_EXCL) }
 
+// ReplaceDescription makes d use the open file description of the block device other, which the caller still has to close.
+// Running requests keep the previous one.
+func (d *Device) ReplaceDescription(other *Device) error {
+	file, err := d.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := file.Control(func(descriptor uintptr) { err = unix.Dup3(other.descriptor, int(descriptor), unix.O_CLOEXEC) })
+	return errors.Join(controlErr, os.NewSyscallError("dup3", err))
+}
+
 func (d *Device) getDescriptorPath() string { return fmt.Sprintf("/proc/self/fd/%d", d.Descriptor()) }
 
 func (d *Device) reopen(extraFlags int) (*Device, error) {
@@ -191,6 +202,9 @@ func (d *Device) ReadAt(buffer []byte, offset int64) error {
 	_, err := d.file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
+		if size, _ := d.Size(); d.isBlockDevice && size == 0 { // It was removed, and may return.
+			err = unix.ENXIO
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("disk read of %d bytes at offset %d: %w", len(buffer), offset, err)

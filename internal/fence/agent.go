@@ -36,6 +36,7 @@ type agentMethod struct {
 	// lockOffset is the byte whose lock is the claim on this node's name in volume.
 	lockOffset int64
 	claim      hostClaim
+	follower   diskFollower
 }
 
 // agentTarget is the identity of a writer under the agent method.
@@ -72,9 +73,10 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	}
 	digest := sha256.Sum256(append(volume[:], config.NodeName...))
 	return &agentMethod{
-		device: device,
-		agent:  agent,
-		volume: volume,
+		device:   device,
+		agent:    agent,
+		volume:   volume,
+		follower: diskFollower{volume: volume, wwid: localDisk.WWID},
 		local: agentTarget{
 			diskIdentity: localDisk,
 			Agent:        filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
@@ -94,6 +96,7 @@ type volumeClaim struct {
 func (c volumeClaim) close() error { return errors.Join(c.device.Close(), c.file.Close()) }
 
 func (m *agentMethod) claimNodeName() (claim volumeClaim, err error) {
+	m.follower.followDisk(m.device, nil)
 	if claim.file, err = openClaimFile(m.local); err != nil {
 		return claim, err
 	}
@@ -136,7 +139,10 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	}
 	var switchOffOnce sync.Once
 	w.identity, w.nameClaim = identity, claim.file
-	w.isFenced = func(writeErr error) bool { return m.resolveFailedWrite(writeErr, &switchOffOnce) }
+	w.isFenced = func(writeErr error) bool {
+		m.followDisk(w)
+		return m.resolveFailedWrite(writeErr, &switchOffOnce)
+	}
 	m.claim.latest.Store(w)
 	return progressWriter{w, progress}, nil
 }

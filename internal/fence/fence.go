@@ -91,7 +91,7 @@ func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 	case MethodFile:
 		return newFileMethod(device)
 	case MethodReservation:
-		return newReservationMethod(config, device)
+		return newReservationMethod(config, device, volume)
 	case MethodAgent:
 		return newAgentMethod(config, device, volume)
 	case MethodRBD:

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -54,11 +56,15 @@ type DrainReporter interface {
 //
 // The lock order is mutex, reservationWriter.pathMutex, reservationWriter.accessMutex, writer.mutex, bufferPool.mutex.
 type reservationMethod struct {
-	device *disk.Device
-	// directory is the sysfs directory of device, and blockDirectory lists those of all of this host's disks.
-	directory, blockDirectory string
-	skipReset                 bool
-	local                     reservationTarget
+	device   *disk.Device
+	follower diskFollower
+	// directoryMutex guards directory, the sysfs directory of device. Only follower's mutex is taken under it.
+	directoryMutex sync.Mutex
+	directory      string
+	// blockDirectory lists the sysfs directories of all of this host's disks.
+	blockDirectory string
+	skipReset      bool
+	local          reservationTarget
 	// reportsAborts is set if the disk is known to complete the commands that a fence aborts.
 	reportsAborts atomic.Bool
 	claim         hostClaim
@@ -71,7 +77,7 @@ type reservationMethod struct {
 	preemptedKeys map[reservationKey]bool
 }
 
-func newReservationMethod(config Config, device *disk.Device) (Method, error) {
+func newReservationMethod(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 	directory, err := findWholeDisk(device)
 	if err != nil {
 		return nil, err
@@ -81,7 +87,7 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 		return nil, err
 	}
 	return &reservationMethod{
-		device:    device,
+		device: device, follower: diskFollower{volume: volume, wwid: readWWID(directory)},
 		directory: directory, blockDirectory: "/sys/block",
 		skipReset: config.SkipLogicalUnitReset,
 		local: reservationTarget{
@@ -95,7 +101,7 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 // describeHost returns m.local with the initiators of the current paths.
 func (m *reservationMethod) describeHost() (reservationTarget, error) {
 	target := m.local
-	paths, err := listPaths(m.directory)
+	paths, err := listPaths(m.getDirectory())
 	for _, path := range paths {
 		target.Initiators = append(target.Initiators, path.initiators...)
 	}
@@ -246,7 +252,7 @@ func (m *reservationMethod) readKeys() (keys []reservationKey, err error) {
 
 // runOnAnyPath calls operation for one path after another until it succeeds.
 func (m *reservationMethod) runOnAnyPath(operation func(openPath) error) error {
-	paths, failures := listPaths(m.directory)
+	paths, failures := listPaths(m.getDirectory())
 	for _, path := range paths {
 		err := path.runOpened(m.device, operation)
 		if err == nil {

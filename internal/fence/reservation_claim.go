@@ -42,7 +42,7 @@ func (m *reservationMethod) listAliases(initiators []string) (aliases []string) 
 		if index := slices.IndexFunc(holders, isMultipath); index >= 0 {
 			directory = holders[index]
 		}
-		if directory != m.directory && !slices.Contains(aliases, directory) {
+		if directory != m.getDirectory() && !slices.Contains(aliases, directory) {
 			aliases = append(aliases, directory)
 		}
 	}

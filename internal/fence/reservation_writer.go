@@ -81,7 +81,7 @@ func (m *reservationMethod) createWriter(ctx context.Context, incarnation uint64
 
 // registerInitialPaths skips the paths that are down, and needs at least one that is not.
 func (w *reservationWriter) registerInitialPaths() error {
-	paths, failures := listPaths(w.method.directory)
+	paths, failures := listPaths(w.method.getDirectory())
 	for _, path := range paths {
 		isUp := false
 		err := path.runOpened(w.device, func(path openPath) error {
@@ -155,12 +155,13 @@ func (w *reservationWriter) registerPath(path openPath, keys []reservationKey) e
 func (w *reservationWriter) registerNewPaths() {
 	w.pathMutex.Lock()
 	defer w.pathMutex.Unlock()
-	paths, err := listPaths(w.method.directory)
+	paths, err := listPaths(w.method.getDirectory())
 	if errors.Is(err, errSeveralHostIDs) { // The new one may have the key of another host.
 		w.accessMutex.Lock()
 		w.accessErr = cmp.Or(w.accessErr, err)
 		w.accessMutex.Unlock()
 	}
+	w.followDisk(paths)
 	for _, path := range paths {
 		if w.accessErr == nil && !w.registeredPaths[path.id] {
 			if err := path.runOpened(w.device, w.registerNewPath); err != nil {
@@ -251,7 +252,7 @@ func (w *reservationWriter) Close() error {
 	w.accessMutex.Lock()
 	w.accessErr, w.registeredPaths = cmp.Or(w.accessErr, errors.New("the writer is closed")), nil
 	w.accessMutex.Unlock()
-	paths, _ := listPaths(w.method.directory)
+	paths, _ := listPaths(w.method.getDirectory())
 	for _, path := range paths {
 		// The host's next Attach removes a key that remains.
 		_ = path.runOpened(w.device, func(path openPath) error { return path.replaceKey(w.key, w.key.getReleasedKey()) })

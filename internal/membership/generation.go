@@ -18,6 +18,9 @@ import (
 // GenerationInterval is the time between two advances of the generation by the oldest member.
 const GenerationInterval = time.Second
 
+// maxUnreadableStampCount tells damaged slots from a failing disk.
+const maxUnreadableStampCount = 4
+
 // ErrStoreRestored is meta.ErrStoreRestored.
 var ErrStoreRestored = meta.ErrStoreRestored
 
@@ -32,10 +35,26 @@ type DiskReader interface {
 // ReadStamp returns the newest generation stamp on the disk.
 func ReadStamp(ctx context.Context, device DiskReader, volume meta.Volume) (meta.GenerationStamp, error) {
 	slots, err := readBlocks(ctx, device, meta.StampOffset, meta.StampLength)
+	if err != nil && ctx.Err() == nil {
+		slots, err = readStampsSeparately(ctx, device)
+	}
 	if err != nil {
 		return meta.GenerationStamp{}, err
 	}
 	return volume.DecodeStamps(slots), nil
+}
+
+// readStampsSeparately omits the unreadable slots, as DecodeStamps omits damaged ones. The rotation rewrites them.
+func readStampsSeparately(ctx context.Context, device DiskReader) (slots []byte, _ error) {
+	failureCount := 0
+	for offset := int64(meta.StampOffset); offset < meta.StampOffset+meta.StampLength; offset += disk.BlockSize {
+		if slot, err := readBlocks(ctx, device, offset, disk.BlockSize); err == nil {
+			slots = append(slots, slot...)
+		} else if failureCount++; failureCount > maxUnreadableStampCount || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	return slots, nil
 }
 
 // readRecoveryID returns the meta.Volume.RecoveryID of the store that the disk belongs to, if the disk records one.

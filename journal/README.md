@@ -9,6 +9,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [One exit for failed changes](decisions/failed-changes.md)
 - [Who finishes a file](decisions/who-finishes-a-file.md)
 - [Programs that ignore read errors](decisions/programs-that-ignore-read-errors.md)
+- [Resuming after a restart of the NBD server](decisions/nbd-restart.md)
 - [What the fixes cost](measurements-0.7.md)
 
 ## Decisions since 0.5.0

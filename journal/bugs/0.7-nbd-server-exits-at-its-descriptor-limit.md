@@ -6,4 +6,4 @@
 - **Fix.** It retries after 100 ms unless the listener is closed, as the store's client port and the server's control port do.
 - **Test.** `TestNBDServerOutlastsItsDescriptorLimit`.
 - **Cost.** None.
-- **Open.** E322: nothing limits the pending handshakes, so such connections still delay mounts, resumes and fences.
+- **E322.** Such connections still delayed mounts, resumes and fences. They now get a quarter of the descriptors, at most 4,096, and the oldest gives way: `TestIdleConnectionsLeaveTheNBDServerItsDescriptors`.

@@ -33,6 +33,8 @@ The client sends a random session id and an attempt number in a private option a
 not after its node was switched off. It first kills and reaps the previous connection's `nbdkit`. The client then sends all unanswered requests again. A write returns only with a
 reply or with the end of its session, which is followed by a fence as before. None of this depends on the number or the order of the requests in flight.
 
+A session also [outlasts a restart of its server](nbd-restart.md).
+
 A link ends after 10 s without a reply. That doubles up to 40 s, because each new link discards the work of a slow disk. A read that is 60 s old fails when there is no link, and
 the node repeats it once. A write never times out, because that would turn a long stall into a fence of all nodes.
 
@@ -50,6 +52,5 @@ If the server leaves the previous `nbdkit` running, `TestWriteOfAnAbandonedLinkD
 
 ## What remains
 
-- A restart of the NBD server still ends each incarnation, because the server keeps its sessions and switches in memory.
 - A disk whose every request takes over 40 s makes no progress through NBD.
 - The recall of a children lock or time lease cannot be extended, so only the waiter's probe protects its holder. Its release writes no data.

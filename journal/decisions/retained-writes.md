@@ -55,6 +55,6 @@ The probe now also reaches a lazily unmounted file system, through the reference
 - A write to part of a chunk is accepted before that chunk is read. If its checksum is then wrong, that write is dropped and the file marked. The chunk stays damaged, so nobody reads
   older bytes, and the rest of the buffer is published. At first the whole buffer was discarded, also if only that chunk's blocks stayed unreadable; a review showed that this was W13 again.
   Reading the chunk before the reply would close it too, but would serialize scattered small writes behind disk reads.
-- A write to part of a chunk with an unreadable sector is retained for good, until its file is removed or emptied.
+- A write to part of a chunk whose reads fail with `EIO` is retained for good, until its file is removed or emptied. A [medium error](../bugs/0.7-unreadable-sector.md) counts as damage.
 - A killed caller that holds advisory locks exits, but its locks must outlast its writes. Later calls on that mount wait for the publication, as they do without a quorum.
-- A restart of the NBD server still ends the incarnation. [Disk outages](disk-outages.md) has lost connections, and the later deadline of a recall.
+- [Disk outages](disk-outages.md) has lost connections, and the later deadline of a recall.

@@ -9,8 +9,8 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// Broadcast returns once each other member that may have the kernel of one of inodeReaders has committed PlanAcknowledgement, or has lost
-// its lease. Unknown readers stand for all members. An incarnation must make one call at a time for each inode and kind.
+// Broadcast returns once each other member that may have the kernel of one of inodeReaders has committed PlanAcknowledgement, has lost
+// its lease, or is skipped. Unknown readers stand for all members. An incarnation must make one call at a time for each inode and kind.
 //
 // A rejoin or a reload passes a kernel on to an incarnation with a higher id. The latter joins before its predecessor leaves, and that can
 // leave without an acknowledgement. So the members are listed again after each delivery.
@@ -22,7 +22,7 @@ func (m *Manager) Broadcast(ctx context.Context, inode uint64, kind meta.Broadca
 		}
 		recipients := slices.DeleteFunc(selectKernelHolders(members, inodeReaders), func(id uint64) bool { return notified[id] })
 		for pending := range slices.Chunk(recipients, kv.MaxWidth) {
-			if err := m.deliverNotification(ctx, &notification{sender: m.incarnation, inode: inode, pending: slices.Clone(pending), endsWithLease: true, suffix: uint64(kind)}); err != nil {
+			if err := m.deliverNotification(ctx, &notification{sender: m.incarnation, inode: inode, pending: slices.Clone(pending), isSkippable: true, endsWithLease: true, suffix: uint64(kind)}); err != nil {
 				return err
 			}
 		}

@@ -144,7 +144,10 @@ type listener struct {
 	checkedAt time.Duration
 	// hasSilentBlocker is the result of that check.
 	hasSilentBlocker bool
-	minWakeUpCount   int64
+	// followers are the blockers that the check may skip, and skips is its result, or nil if the last wait has made no check.
+	followers      []uint64
+	skips          []membership.Skip
+	minWakeUpCount int64
 	// hasTimedOut means that the last wait has ended without a wake-up.
 	hasTimedOut bool
 }
@@ -178,6 +181,15 @@ func (l *listener) startCheck() (isPoll bool) {
 	}
 }
 
+// expectSilence makes the next wait short if the last heartbeat has found one of blockers silent.
+func (l *listener) expectSilence(blockers []uint64) {
+	l.hasSilentBlocker = l.hasSilentBlocker || len(l.manager.selectSilentMembers(blockers)) > 0
+}
+
+func (m *Manager) selectSilentMembers(ids []uint64) []uint64 {
+	return slices.DeleteFunc(m.incarnation.ListSilentMembers(), func(id uint64) bool { return !slices.Contains(ids, id) })
+}
+
 // waitForWakeUp returns after a wake-up that brings wakeUpCount to minWakeUpCount, or after timeout.
 // Once in a HeartbeatInterval it checks the liveness of blockers, and it returns earlier while one is silent.
 func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
@@ -186,7 +198,7 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 	}
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
 	defer timer.Stop()
-	l.hasTimedOut = false
+	l.hasTimedOut, l.skips = false, nil
 	for isWoken := false; !isWoken && !l.hasTimedOut; {
 		select {
 		case <-l.wakeUps:
@@ -203,7 +215,7 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 		if isTimeLease(l.topic.lockNumber) { // It expires without a fence.
 			err = checkLiveness(ctx, incarnation, blockers)
 		} else {
-			l.hasSilentBlocker, err = incarnation.CheckBlockers(ctx, blockers...)
+			l.skips, l.hasSilentBlocker, err = incarnation.CheckFollowers(ctx, blockers, l.followers)
 		}
 		if err != nil {
 			return err

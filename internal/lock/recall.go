@@ -130,9 +130,37 @@ func (p *position) waitForHolders(ctx context.Context, holders []uint64) error {
 	if isTimeLease(q.inode) {
 		timeout = min(timeout, p.getTimeUntilExpiry())
 	}
+	q.listener.expectSilence(holders)
 	err := q.listener.waitForWakeUp(ctx, timeout, holders)
 	p.addStallTime(min(timeout, q.incarnation.Now()-start))
-	return err
+	if err != nil {
+		return err
+	}
+	return p.revokeSkippedLocks()
+}
+
+// revokeSkippedLocks deletes the shared locks of the holders that the last wait has found skipped. Each keeps a recall, by which its
+// resync finds the lock. That recall is new, so a downgrade in flight cannot restore the key.
+func (p *position) revokeSkippedLocks() error {
+	q := p.queue
+	for _, skip := range q.listener.skips {
+		var operation kv.Operation
+		skip.Require(&operation)
+		operation.Delete(GetSharedKey(q.inode, skip.GetMember()))
+		operation.Put(meta.ClassRecall.Key(skip.GetMember(), q.inode), encodeRecall(q.incarnation.ID, false))
+		if _, err := q.incarnation.Committer.Commit(&operation); err == nil {
+			delete(p.isRecalled, skip.GetMember())
+		} else if !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsAboutContent reports whether a ClassRecall key is the recall of a lock, or the notification of a subscriber.
+func IsAboutContent(recallKey string) bool {
+	_, isDelegation := meta.ParseDelegationNumber(meta.GetKeyNumber(recallKey, 1))
+	return !isWakeUp(recallKey) && !isDelegation && meta.GetKeyNumber(recallKey, 3) == 0
 }
 
 // addStallTime adds elapsed to stalledFor once this member has committed again. An idle member commits an empty operation for that.

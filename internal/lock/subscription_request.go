@@ -28,8 +28,8 @@ func IsSubscriptionRequest(recallKey string) bool {
 	return meta.GetKeyNumber(recallKey, 3) == subscriptionRequestSuffix
 }
 
-// RequestSubscriptions returns once each member, including this one, has committed PlanAcknowledgement, has lost its lease, or is in
-// stalled. Those are alive, and none has acknowledged for requestStallTimeout, so an overload or a death does not end the wait.
+// RequestSubscriptions returns once each member, including this one, has committed PlanAcknowledgement, has lost its lease, is
+// skipped, or is in stalled. Those are alive, and none has acknowledged for requestStallTimeout, so an overload or a death does not end the wait.
 // It sends all keys before it waits, so that the leases of dead members end together. An incarnation must make one call at a time.
 func (m *Manager) RequestSubscriptions(ctx context.Context) (stalled []uint64, err error) {
 	acknowledgements := m.addListener(getAcknowledgementTopic(meta.RootInode, 0))
@@ -63,11 +63,14 @@ func (m *Manager) RequestSubscriptions(ctx context.Context) (stalled []uint64, e
 			}
 		}
 		start := m.incarnation.Now()
-		acknowledgements.minWakeUpCount = int64(len(pending))
+		acknowledgements.minWakeUpCount, acknowledgements.followers = int64(len(pending)), pending
 		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, pending); err != nil {
 			return nil, err
 		}
 		acknowledgements.wakeUpCount.Store(0)
+		for _, skip := range acknowledgements.skips {
+			pending = removeElement(pending, skip.GetMember())
+		}
 		stalledFor += min(m.incarnation.Now()-start, membership.HeartbeatInterval)
 	}
 }

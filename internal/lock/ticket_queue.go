@@ -160,8 +160,10 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			if !q.listener.hasSilentBlocker { // Each earlier waiter is checked by its own successor.
 				b.waiters = b.waiters[len(b.waiters)-1:]
 			}
+			q.listener.followers = nil
 			err = q.listener.waitForWakeUp(q.getWaitContext(), membership.HeartbeatInterval, b.waiters)
 		default:
+			q.listener.followers = slices.DeleteFunc(b.readers, func(id uint64) bool { return slices.Contains(b.writers, id) })
 			err = p.waitForHolders(q.getWaitContext(), holders)
 		}
 		if errors.Is(err, membership.ErrSilentBlocker) { // The position must not keep other calls from ending that member's lease.

@@ -45,6 +45,13 @@ func GetSilentPollInterval(blockerCount int) time.Duration {
 // It ends the leases of those whose silence is confirmed. hasSilent means that the wait may soon end without a wake-up.
 // Unless ctx AllowsExpiry, it returns ErrSilentBlocker instead.
 func (i *Incarnation) CheckBlockers(ctx context.Context, ids ...uint64) (hasSilent bool, err error) {
+	_, hasSilent, err = i.CheckFollowers(ctx, ids, nil)
+	return hasSilent, err
+}
+
+// CheckFollowers is CheckBlockers, but skips those of ids that are in followers instead of ending their leases, if they can resync.
+// skips has those that a read has found skipped. It began after the call, and a new skip is in the result of the next call.
+func (i *Incarnation) CheckFollowers(ctx context.Context, ids, followers []uint64) (skips []Skip, hasSilent bool, err error) {
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id uint64) bool { return id == i.ID || i.revoked.contains(id) })
 	const queriesPerID = 3
 	var confirmedIDs []uint64
@@ -55,26 +62,28 @@ func (i *Incarnation) CheckBlockers(ctx context.Context, ids ...uint64) (hasSile
 		}
 		snapshot, err := i.Client.Read(ctx, queries...)
 		if err != nil {
-			return false, err
+			return nil, false, err
 		}
 		for index, id := range batch {
 			results := snapshot.Results[index*queriesPerID:]
 			if member, alive, silence := results[0].GetFirst(), results[1].GetFirst(), results[2].GetFirst(); !member.Exists() {
 				i.revoked.add(id)
+			} else if string(alive.Value) == meta.SkippedMember && slices.Contains(followers, id) {
+				skips = append(skips, Skip{alive})
 			} else if hasSilent = hasSilent || silence.Exists(); alive.Exists() && meta.IsSilenceConfirmed(silence) {
 				confirmedIDs = append(confirmedIDs, id)
 			}
 		}
 	}
 	if hasSilent && !AllowsExpiry(ctx) {
-		return true, ErrSilentBlocker
+		return nil, true, ErrSilentBlocker
 	}
-	return hasSilent, i.expireBlockers(ctx, confirmedIDs)
+	return skips, hasSilent, i.expireBlockers(ctx, confirmedIDs, followers)
 }
 
 // expireBlockers stops at a lease that is too recent, because the call has to wait for that member anyway. The random order lets
 // the waiters of different nodes share the work.
-func (i *Incarnation) expireBlockers(ctx context.Context, ids []uint64) error {
+func (i *Incarnation) expireBlockers(ctx context.Context, ids, followers []uint64) error {
 	rand.Shuffle(len(ids), func(x, y int) { ids[x], ids[y] = ids[y], ids[x] })
 	var hasRecentLease atomic.Bool
 	for batchSize := 1; len(ids) > 0 && !hasRecentLease.Load(); batchSize = blockerBatchSize {
@@ -82,7 +91,7 @@ func (i *Incarnation) expireBlockers(ctx context.Context, ids []uint64) error {
 		batch := ids[:min(batchSize, len(ids))]
 		for _, id := range batch {
 			expiries.Go(func() error {
-				isTooEarly, err := i.expireSilentMember(ctx, id, takeoverAge, "a call waits for it")
+				isTooEarly, err := i.resolveSilentMember(ctx, id, takeoverAge, slices.Contains(followers, id), "a call waits for it")
 				hasRecentLease.CompareAndSwap(false, isTooEarly)
 				return err
 			})

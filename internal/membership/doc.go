@@ -7,7 +7,8 @@
 //	alive      alive                   At the join, and whenever the member or a peer deletes the silence key
 //	suspected  and an empty silence    When a peer finds the lease over 1 s old. Heartbeats then extend no validity
 //	silent     and a confirmed one     When a peer has seen that key for a ValidityWindow, so the caches are invalid
-//	expired    no alive key            From silent, if a call waits for the member or for space, or its process has ended.
+//	skipped    and a marked alive key  From silent, if a call waits only for copies that the member has; see skip.go
+//	expired    no alive key            From silent, if a call needs more of the member, or space, or its process has ended.
 //	                                   From any state after Config.Grace, by an eviction or by the fence command
 //	revoked    no member key           When the fence is recorded. Only this frees anything
 //
@@ -17,5 +18,5 @@
 //
 // If a fence is not recorded within 3 s, one more node starts its own, with a growing delay for each further one.
 //
-// Lock order: Incarnation.advancing, which is held across a commit and a disk write, then any other mutex. Those are leaves.
+// Lock order: Incarnation.advancing, which is held across a commit and a disk write, or skipState.mutex, then any other mutex. Those are leaves.
 package membership

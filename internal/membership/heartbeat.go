@@ -29,16 +29,14 @@ func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
 	defer cancel()
 	for {
-		if isSilent, err := i.tryExtendValidity(ctx); !isSilent {
-			return err
-		} else if err := deleteSilence(ctx, i.Client, i.ID); err != nil {
+		if needsRepetition, err := i.tryExtendValidity(ctx); !needsRepetition || err != nil {
 			return err
 		}
 	}
 }
 
-// tryExtendValidity reports whether it has found this member's silence key instead.
-func (i *Incarnation) tryExtendValidity(ctx context.Context) (isSilent bool, err error) {
+// tryExtendValidity reports whether it has deleted this member's silence key or resynced instead.
+func (i *Incarnation) tryExtendValidity(ctx context.Context) (needsRepetition bool, err error) {
 	aliveKey := meta.ClassAlive.Key(i.ID)
 	sentAt := i.Now()
 	known, skipsListing := *i.silences.Load(), i.listingSkipCount.Load() > 0
@@ -65,7 +63,9 @@ func (i *Incarnation) tryExtendValidity(ctx context.Context) (isSilent bool, err
 		i.listingSkipCount.Store(0)
 	}
 	if hasSilence(silences, i.ID) {
-		return true, nil
+		return true, deleteSilence(ctx, i.Client, i.ID)
+	} else if hasResynced, err := i.resyncIfDue(ctx, snapshot.Results[0].GetFirst()); hasResynced || err != nil {
+		return ctx.Err() == nil, err
 	}
 	if now, previous := i.Now(), i.GetValidUntil(); previous != 0 && now > previous {
 		outage := now - previous + ValidityWindow

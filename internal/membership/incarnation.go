@@ -44,6 +44,9 @@ type Config struct {
 	AssumesFenced bool
 	// RecoveryDisk is Disk without a fence. Only a recovery writes to it.
 	RecoveryDisk DiskWriter
+	// Resync, unless it is nil, lets other members skip this one while it is silent. It runs afterwards, without validity, and must
+	// drop all that they may have changed. An error ends the incarnation.
+	Resync func(*Incarnation) error
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 
@@ -99,10 +102,14 @@ type Incarnation struct {
 	refusalDeadline atomic.Int64
 
 	logSequences logSequences
+	skip         skipState
 }
 
 // GetValidUntil returns the boot time until which caches under this incarnation's locks are valid.
 func (i *Incarnation) GetValidUntil() time.Duration { return time.Duration(i.validUntil.Load()) }
+
+// IsValid reports whether WaitUntilValid would return nil at once.
+func (i *Incarnation) IsValid() bool { return i.Lifetime.Err() == nil && i.Now() < i.GetValidUntil() }
 
 // WaitUntilValid returns nil at an instant when the incarnation's locks, pins and read horizon hold.
 // It returns kv.ErrFenced if the incarnation is over.

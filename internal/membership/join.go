@@ -31,7 +31,8 @@ type Member struct {
 	IsAlive bool
 	// IsSilent means that it is not alive, but continues as a member if it returns before another node needs what it holds.
 	IsSilent bool
-	silence  kv.Pair
+
+	alive, silence kv.Pair
 }
 
 // ListMembers returns the members that are not yet recorded as fenced, oldest first.
@@ -73,9 +74,9 @@ func readMemberPage(ctx context.Context, client *kv.Client, firstID, endID uint6
 }
 
 func decodeMembers(memberPairs, alivePairs, silencePairs []kv.Pair) ([]Member, error) {
-	isAlive := map[uint64]bool{}
+	aliveByID := map[uint64]kv.Pair{}
 	for _, pair := range alivePairs {
-		isAlive[meta.GetKeyNumber(pair.Key, 0)] = true
+		aliveByID[meta.GetKeyNumber(pair.Key, 0)] = pair
 	}
 	silences := map[uint64]kv.Pair{}
 	for _, pair := range silencePairs {
@@ -87,7 +88,8 @@ func decodeMembers(memberPairs, alivePairs, silencePairs []kv.Pair) ([]Member, e
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, Member{Member: record, IsAlive: isAlive[record.Incarnation], silence: silences[record.Incarnation]})
+		alive := aliveByID[record.Incarnation]
+		members = append(members, Member{Member: record, IsAlive: alive.Exists(), alive: alive, silence: silences[record.Incarnation]})
 	}
 	return members, nil
 }
@@ -327,7 +329,7 @@ func (i *Incarnation) commitJoin(ctx context.Context, state *meta.VolumeState) e
 	if err := migrate.PlanUpgrade(&operation, state); err != nil {
 		return err
 	}
-	i.putMemberKeys(&operation, i.leases.joinLease)
+	i.putMemberKeys(&operation, i.leases.joinLease, i.getInitialAliveValue())
 	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))
 	_, err := i.Client.Apply(ctx, &operation)
 	if errors.Is(err, kv.ErrConflict) {

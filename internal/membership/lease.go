@@ -68,7 +68,7 @@ func (i *Incarnation) replaceLease(ctx context.Context) error {
 	i.leases.set(append(previous, lease)...)
 	var operation kv.Operation
 	operation.RequireRevision(aliveKey, alive.ModRevision)
-	i.putMemberKeys(&operation, lease)
+	i.putMemberKeys(&operation, lease, alive.Value)
 	// After an error the key may have moved, so both leases are renewed until a later attempt succeeds.
 	if _, err = i.Client.Apply(ctx, &operation); err == nil {
 		i.leases.term = term
@@ -77,8 +77,8 @@ func (i *Incarnation) replaceLease(ctx context.Context) error {
 	return err
 }
 
-func (i *Incarnation) putMemberKeys(operation *kv.Operation, lease int64) {
-	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, lease)
+func (i *Incarnation) putMemberKeys(operation *kv.Operation, lease int64, aliveValue []byte) {
+	operation.PutWithLease(meta.ClassAlive.Key(i.ID), aliveValue, lease)
 	operation.Put(meta.ClassMember.Key(i.ID), meta.Member{
 		NodeName: i.NodeName, Version: i.Version, Lease: lease, JoinLease: i.leases.joinLease, FenceIdentity: i.Writer.Identity(), HasMarker: true,
 		DiskBytes: i.DiskBytes, HasLongLease: true, Predecessor: i.Predecessor,

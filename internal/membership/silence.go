@@ -63,6 +63,11 @@ func (i *Incarnation) ExpireSilentMembers(ctx context.Context) (err error) {
 
 // expireSilentMember reports isTooEarly, and does nothing, unless the member's lease is older than minAge.
 func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge time.Duration, reason string) (isTooEarly bool, err error) {
+	return i.resolveSilentMember(ctx, id, minAge, false, reason)
+}
+
+// resolveSilentMember is expireSilentMember, but skips the member instead if isFollower, it can resync, and its grace has not ended.
+func (i *Incarnation) resolveSilentMember(ctx context.Context, id uint64, minAge time.Duration, isFollower bool, reason string) (isTooEarly bool, err error) {
 	members, err := readMembers(ctx, i.Client, id)
 	if err != nil || len(members) == 0 || !members[0].IsAlive || !meta.IsSilenceConfirmed(members[0].silence) || id == i.ID {
 		return false, err
@@ -70,6 +75,10 @@ func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge 
 	member := members[0]
 	if age, err := i.Client.ReadLeaseAge(ctx, member.Lease); err != nil || age <= minAge {
 		return err == nil, err
+	} else if isFollower && string(member.alive.Value) == meta.SkippedMember {
+		return false, nil
+	} else if isFollower && string(member.alive.Value) == meta.SkippableMember && age <= i.Grace {
+		return false, i.skipMember(ctx, member)
 	}
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassAlive.Key(id))

@@ -14,7 +14,7 @@ type Class string
 const (
 	ClassVolume      Class = "V" // Volume.
 	ClassIncarnation Class = "N" // The last incarnation id that was issued, from EncodeCounter.
-	ClassAlive       Class = "A" // incarnation: empty, with the incarnation's lease.
+	ClassAlive       Class = "A" // incarnation: empty, SkippableMember or SkippedMember, with the incarnation's lease.
 	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
 	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.
 	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number, and an InlineLog.

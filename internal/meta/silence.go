@@ -11,3 +11,9 @@ const ConfirmedSilence = "C"
 
 // IsSilenceConfirmed reports whether a pair of ClassSilence, which may be absent, proves that its member answers from no cache.
 func IsSilenceConfirmed(pair kv.Pair) bool { return string(pair.Value) == ConfirmedSilence }
+
+// The values of ClassAlive, other than the empty one of a member that cannot resync. See package membership.
+const (
+	SkippableMember = "R"
+	SkippedMember   = "S"
+)

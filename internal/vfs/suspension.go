@@ -22,6 +22,9 @@ var ErrSuspended = errors.New("the file system is being handed over")
 // StopCaching releases the locks that only serve as caches, and publishes the present buffers. Calls continue meanwhile.
 func (fs *FileSystem) StopCaching() error {
 	s := fs.session.Load()
+	if err := s.ForbidSkip(); err != nil {
+		return err
+	}
 	s.metadata.SetCaching(false)
 	fs.flushAccessTimesAtStop(s.Lifetime)
 	return s.runOnMatchingInodes(func(n *inode) bool { return n.GetMode() != metacache.Unlocked }, func(n *inode) error {
@@ -50,7 +53,9 @@ func (fs *FileSystem) DropPages() error {
 // CancelSuspension undoes StopCaching and DropPages.
 func (fs *FileSystem) CancelSuspension() {
 	fs.refusesPageFills.Store(false)
-	fs.session.Load().metadata.SetCaching(true)
+	s := fs.session.Load()
+	s.metadata.SetCaching(true)
+	s.AllowSkip()
 }
 
 // HasIncompleteWrite reports whether a write call has further pieces to come.

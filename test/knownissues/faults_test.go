@@ -45,30 +45,28 @@ func TestRenameOfADirectoryOfAnEarlierLeaderFencesNoPausedNode(t *testing.T) {
 	source := testfs.MakeDirectory(t, c.GetMount(0, "running", "tmp"))
 	c.GetReplica(0).Terminate()
 	c.Up()
-	knownbug.ExpectViolation(t, "L400", symptomEIO, c.checkOutputAfterPause(func() {
+	require.NoError(t, c.checkOutputAfterPause(func() {
 		require.NoError(t, os.Rename(source, source+".done"))
 	}))
 }
 
 func TestRestartOfTheLeaderFencesNoPausedNode(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "L303", symptomEIO, maxAttemptCount, func(t *testing.T) error {
-		c := startClusterWithReplicas(t, 2, 3)
-		path, endpoints := testfs.MakeDirectory(t, c.GetMount(0, "running"))+"/log", c.GetState().Endpoints
-		testfs.Append(t, path, "first\n")
-		return c.checkOutputAfterPause(func() {
-			time.Sleep(5 * time.Second)
-			var leaderAddress string
-			harness.WaitUntil(t, "the store has a leader", func() bool {
-				leaderAddress, _ = store.FindLeader(t.Context(), endpoints, nil)
-				return leaderAddress != ""
-			})
-			c.GetReplica(slices.Index(endpoints, leaderAddress)).Terminate()
-			c.Up()
-			time.Sleep(5 * time.Second)
-			testfs.Append(t, path, "second\n")
+	c := startClusterWithReplicas(t, 2, 3)
+	path, endpoints := testfs.MakeDirectory(t, c.GetMount(0, "running"))+"/log", c.GetState().Endpoints
+	testfs.Append(t, path, "first\n")
+	require.NoError(t, c.checkOutputAfterPause(func() {
+		time.Sleep(5 * time.Second)
+		var leaderAddress string
+		harness.WaitUntil(t, "the store has a leader", func() bool {
+			leaderAddress, _ = store.FindLeader(t.Context(), endpoints, nil)
+			return leaderAddress != ""
 		})
-	})
+		c.GetReplica(slices.Index(endpoints, leaderAddress)).Terminate()
+		c.Up()
+		time.Sleep(5 * time.Second)
+		testfs.Append(t, path, "second\n")
+	}))
 }
 
 func TestCallThatStartsAfterAFenceWaitsForTheRejoin(t *testing.T) {

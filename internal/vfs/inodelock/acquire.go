@@ -129,7 +129,9 @@ func (m *Manager) acquireExclusive(ctx context.Context, n *File, isForAppend boo
 			return nil
 		}
 		if n.inode.GetMode() == metacache.Shared || n.HasPageLock() {
-			t.Delete(lock.GetSharedKey(n.inode.GetNumber(), m.incarnation.ID))
+			sharedKey := lock.GetSharedKey(n.inode.GetNumber(), m.incarnation.ID)
+			t.RequirePresent(sharedKey) // The caches stay, and a node that skips this one deletes the key.
+			t.Delete(sharedKey)
 		}
 		n.isContested.Store(t.WasContested())
 		successor = t.GetSuccessor(n.inode)

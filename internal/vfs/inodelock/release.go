@@ -98,6 +98,22 @@ func (m *Manager) releaseWith(n *File, acknowledgement *kv.Operation) error {
 	return err
 }
 
+// DropSkippedLock requires the inode's mutex, and needs no validity. It releases a lock that is not exclusive and has no pages, whose key
+// another node may have deleted.
+func (m *Manager) DropSkippedLock(n *File) error {
+	isShared := n.inode.GetMode() == metacache.Shared
+	if !isShared && !n.HasPageLock() {
+		return nil
+	}
+	var operation kv.Operation
+	operation.Delete(lock.GetSharedKey(n.inode.GetNumber(), m.incarnation.ID))
+	_, err := m.config.Subscriptions.CommitChanges(&operation, txn.Change{Inode: n.inode, EndsUnlocked: isShared})
+	if err == nil {
+		m.config.Cache.SetMode(n.inode, metacache.Unlocked)
+	}
+	return err
+}
+
 // ReleaseIfMapped writes back this node's dirty pages, and drops them, which alone proves that none is dirty.
 func (m *Manager) ReleaseIfMapped(n *File) error {
 	if !n.kernel.HasPages() || n.inode.GetMode() != metacache.Exclusive {

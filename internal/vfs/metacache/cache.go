@@ -62,16 +62,20 @@ func (c *Cache) SetCaching(isCaching bool) { c.avoidsLocks.Store(!isCaching) }
 // CountLocks returns the number of inodes whose mode is not Unlocked.
 func (c *Cache) CountLocks() int64 { return c.lockCount.Load() }
 
-// LockInode acquires the inode's mutex at an instant when the incarnation's locks are valid.
+// LockInode acquires the inode's mutex at an instant when the incarnation's locks are valid. It waits for that without the mutex,
+// which a resync needs first.
 func (c *Cache) LockInode(ctx context.Context, n *Inode) error {
-	if err := n.Mutex.Lock(ctx); err != nil {
-		return err
-	}
-	if err := c.incarnation.WaitUntilValid(ctx); err != nil {
+	for {
+		if err := n.Mutex.Lock(ctx); err != nil {
+			return err
+		} else if c.incarnation.IsValid() {
+			return nil
+		}
 		n.Mutex.Unlock()
-		return err
+		if err := c.incarnation.WaitUntilValid(ctx); err != nil {
+			return err
+		}
 	}
-	return nil
 }
 
 // RunInBackground runs task on a referenced inode, unless isRunning shows that one already runs.

@@ -27,12 +27,17 @@ func (c *Cache) OfferLease(n *Inode) CacheLease {
 
 // FindLease returns the lease of the lock or children lock that keeps the record of n current, or the zero value.
 func (c *Cache) FindLease(ctx context.Context, n *Inode) CacheLease {
-	if lease := c.OfferLease(n); n.GetMode() != Unlocked && n.released.Load() == nil && c.incarnation.WaitUntilValid(ctx) == nil {
+	if lease := c.OfferLease(n); n.GetMode() != Unlocked && n.released.Load() == nil && lease.waitUntilValid(ctx) {
 		return lease
 	} else if v := c.GetCoveredView(ctx, n); v != nil {
 		return v.Lease
 	}
 	return CacheLease{}
+}
+
+// waitUntilValid reports whether the lock was held at an instant when the incarnation was valid. A resync can end it during the wait.
+func (l CacheLease) waitUntilValid(ctx context.Context) (isHeld bool) {
+	return l.cache.incarnation.WaitUntilValid(ctx) == nil && l.inode.GetMode() != Unlocked && l.inode.lockGeneration.Load() == l.generation
 }
 
 // GetCoveringDirectory returns the directory whose children lock the lease rests on, or 0.

@@ -64,7 +64,7 @@ func (c *Cache) GetCoveredView(ctx context.Context, n *Inode) *View {
 	// The lease is confirmed only if the lock is still the one whose grantRevision is read next.
 	lease := c.OfferLease(l)
 	lease.child, lease.childRecord = n, record
-	if observedRevision < l.directoryLease.grantRevision.Load() || l.GetMode() != Shared || c.incarnation.WaitUntilValid(ctx) != nil {
+	if observedRevision < l.directoryLease.grantRevision.Load() || l.GetMode() != Shared || !lease.waitUntilValid(ctx) {
 		return nil
 	}
 	l.MarkUsed()

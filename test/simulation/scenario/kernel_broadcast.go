@@ -3,6 +3,8 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -25,18 +27,26 @@ func (k *kernel) FollowRename(_ context.Context, inode uint64) error {
 	return nil
 }
 
-func (*kernel) ListDirectories() []uint64          { return nil }
+// ListDirectories returns those for which countBroadcasts has been called.
+func (k *kernel) ListDirectories() []uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Sorted(maps.Keys(k.broadcastCounts))
+}
+
 func (*kernel) ListFiles(context.Context) []uint64 { return nil }
 func (*kernel) DropACLs()                          {}
 
 func (k *kernel) countBroadcasts(inode uint64) int {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.broadcastCounts[inode]
+	count := k.broadcastCounts[inode]
+	k.broadcastCounts[inode] = count
+	return count
 }
 
 // watchBroadcasts makes a directory that no other client changes, and has random nodes look it up, rename it and change its group.
-// After each success, every other kernel that has had the directory must have got the broadcast, unless its node has lost its lease.
+// After each success, every other kernel that has had the directory must have got the broadcast, unless its node has lost its lease or is skipped.
 func (c *client) watchBroadcasts() {
 	const changeCount = 3
 	defer func(original *process) { c.current = original }(c.current)
@@ -55,16 +65,15 @@ func (c *client) watchBroadcasts() {
 		} else if holders = append(holders, c.current); c.random.DrawBool(0.5) {
 			c.current = random.Choose(c.random, holders...)
 		}
-		origins, counts := make([]origin, len(holders)), make([]int, len(holders))
+		followers, counts := make([]follower, len(holders)), make([]int, len(holders))
 		for index, holder := range holders {
-			origins[index], counts[index] = holder.getOrigin(), holder.kernel.countBroadcasts(inode)
+			followers[index], counts[index] = holder.getOrigin().startFollowing(), holder.kernel.countBroadcasts(inode)
 		}
 		if c.current.hasCrashed.Load() || !c.makeBroadcastChange(inode, &path) {
 			return
 		}
-		for index, holder := range origins {
-			hasLease := !holder.hasCrashed.Load() && len(c.store.List(keyPrefix+meta.ClassAlive.Key(holder.incarnationID))) > 0
-			if holder.process != c.current && hasLease && holder.kernel.countBroadcasts(inode) == counts[index] {
+		for index, holder := range followers {
+			if holder.process != c.current && holder.hasMissedChange(func() bool { return holder.kernel.countBroadcasts(inode) != counts[index] }) {
 				c.failf("the kernel of %s has directory %x, but has not got the broadcast of %s", holder.name, inode, c.current.name)
 			}
 		}

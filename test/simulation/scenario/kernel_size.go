@@ -26,7 +26,7 @@ func (k *kernel) getSize(inode uint64) uint64 {
 }
 
 // watchKernelSize opens an empty file that no other client uses, and has other nodes resize it. After each success, the
-// reader's kernel must have that size, unless its node has lost its lease. Sizes repeat, so that a call can change nothing.
+// reader's kernel must have that size, unless its node has lost its lease or is skipped. Sizes repeat, so that a call can change nothing.
 func (c *client) watchKernelSize() {
 	const resizeCount = 3
 	path := model.Path{Parent: meta.RootInode, Name: fmt.Sprint("s", c.advanceTime())}
@@ -46,14 +46,14 @@ func (c *client) watchKernelSize() {
 			continue
 		}
 		from, resize := writer.getOrigin(), &model.FileOperation{Kind: model.Truncate, Offset: size}
+		follower := reader.startFollowing()
 		resize.Call = c.advanceTime()
 		_, err := writer.fs.SetAttributes(context.Background(), inode, vfs.AttributeChange{Size: &size})
 		resize.Return = c.advanceTime()
-		result, kernelSize := from.classify(err, callName("truncate")), reader.kernel.getSize(inode)
+		result := from.classify(err, callName("truncate"))
 		c.recordFileOperation(&openFile{origin: from, inode: inode}, resize, result)
-		hasLease := !reader.hasCrashed.Load() && len(c.store.List(keyPrefix+meta.ClassAlive.Key(reader.incarnationID))) > 0
-		if result == succeeded && kernelSize != size && hasLease {
-			c.failf("the kernel of %s has size %d for open file %x after a truncation to %d", reader.name, kernelSize, inode, size)
+		if result == succeeded && follower.hasMissedChange(func() bool { return reader.kernel.getSize(inode) == size }) {
+			c.failf("the kernel of %s has size %d for open file %x after a truncation to %d", reader.name, reader.kernel.getSize(inode), inode, size)
 		}
 	}
 }

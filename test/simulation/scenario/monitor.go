@@ -21,10 +21,12 @@ var keyPrefix = kv.GetVolumePrefix("")
 // monitor checks the invariants that are visible at the store and the disk, at the instant of each
 // commit and write.
 type monitor struct {
-	mutex      sync.Mutex
-	isMember   map[uint64]bool
-	isAlive    map[uint64]bool
-	areaOwners map[uint64]meta.AreaOwner
+	mutex    sync.Mutex
+	isMember map[uint64]bool
+	isAlive  map[uint64]bool
+	// skipChangeCounts counts the starts and ends of each incarnation's skips, so it is odd during one.
+	skipChangeCounts map[uint64]int
+	areaOwners       map[uint64]meta.AreaOwner
 	// inodesByUID finds the inode of a create with an unknown outcome. Each create has its own UID.
 	inodesByUID map[uint32]uint64
 	directories directoryMonitor
@@ -33,6 +35,7 @@ type monitor struct {
 
 func (s *simulation) startMonitor() {
 	s.isMember, s.isAlive = map[uint64]bool{}, map[uint64]bool{}
+	s.skipChangeCounts = map[uint64]int{}
 	s.areaOwners, s.inodesByUID = map[uint64]meta.AreaOwner{}, map[uint32]uint64{}
 	s.store.OnCommit, s.disk.OnWrite = s.checkCommit, s.checkDiskWrite
 	s.store.OnInvalidRequest = func(err error) { s.failf("etcd would reject a transaction: %v", err) }
@@ -64,6 +67,9 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 		case meta.ClassAlive:
 			if s.isAlive[number] = !change.IsDelete; change.IsDelete {
 				s.noteLeaseEnd(number)
+			} else if (string(pair.Value) == meta.SkippedMember) != (s.skipChangeCounts[number]%2 == 1) {
+				s.skipChangeCounts[number]++
+				s.checkValidityHasEnded(number, "its skip began or ended")
 			}
 		case meta.ClassSilence:
 			if !change.IsDelete && meta.IsSilenceConfirmed(pair) {

@@ -64,6 +64,7 @@ type Server struct {
 	state          *mountstate.State
 	watchdog       *watchdog.Watchdog
 	lostLocks      lostLocks
+	laterCalls     laterCalls
 	lostUpdates    lostUpdates
 	sizeRaises     sizeRaises
 	callerMappings callerMappings
@@ -218,6 +219,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 		return false
 	}
 	s.noteKilledCreator(r)
+	s.laterCalls.noteRequest(header)
 	s.lookups.noteRequest(header)
 	s.renameSources.noteRequest(header)
 	s.WalkBarriers.NoteRequest(header)
@@ -320,6 +322,7 @@ func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 		return status
 	}
 	waitAfterMachinePause()
+	s.waitIfHeld(cancel, e.request)
 	if header := e.request.GetHeader(); isTruncation(e.request) {
 		unique := header.Unique
 		interrupt := func() { s.device.Interrupt(unique, func(uint32) bool { return true }) }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -10,7 +11,11 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const changePollInterval = 10 * time.Millisecond
+const (
+	changePollInterval = 10 * time.Millisecond
+	// admissionHoldTimeout ends the hold of later calls while an admitted change remains, which can be waiting for a kernel lock of one.
+	admissionHoldTimeout = time.Second
+)
 
 // A program may use an advisory lock to protect any file or name. So the Kernel ends the holders of lost locks before the next session
 // starts, which also follows the end of every change that was admitted earlier.
@@ -50,14 +55,31 @@ func (a Admission) End() {
 	}
 }
 
+// failPendingCalls follows the end of the session, and sets isAwaitingRejoin.
+func (s *session) failPendingCalls(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	releaseLaterCalls := sync.OnceFunc(s.fs.config.Kernel.HoldLaterCalls())
+	defer releaseLaterCalls()
+	if err := wait.Sleep(ctx, failurePeriod); err != nil {
+		return err
+	} else if err := s.reportLostLocks(ctx, releaseLaterCalls); err != nil {
+		return err
+	}
+	s.isAwaitingRejoin.Store(true)
+	return nil
+}
+
 // reportLostLocks follows the end of the session. It must precede isAwaitingRejoin, so that each admitted change fails
 // instead of waiting for the next session.
-func (s *session) reportLostLocks(ctx context.Context) error {
+func (s *session) reportLostLocks(ctx context.Context, releaseLaterCalls func()) error {
 	locks := s.fs.listLostLocks()
 	if len(locks) == 0 {
 		return nil
 	}
 	s.fs.config.Kernel.NoteLostLocks(locks)
+	defer time.AfterFunc(admissionHoldTimeout, releaseLaterCalls).Stop()
 	for s.admissionCount.Load() > 0 {
 		if err := wait.Sleep(ctx, changePollInterval); err != nil {
 			return err

@@ -81,12 +81,11 @@ func TestCallThatStartsAfterAFenceWaitsForTheRejoin(t *testing.T) {
 	node.Resume()
 	c.waitForPausePoint(hook.DuringHolderSearch)
 	caller.Start(testfs.Call{Operation: testfs.Stat, Path: c.GetMount(0, "input")})
-	var violation error
-	if result, hasReturned := caller.PollResult(2 * hangTimeout); hasReturned && result.Errno != 0 {
-		violation = result.Errno
+	result, hasReturned := caller.PollResult(hangTimeout)
+	if removeHook(); !hasReturned {
+		result = caller.WaitResult()
 	}
-	removeHook()
-	knownbug.ExpectViolation(t, "E329", symptomEIO, violation)
+	require.Zero(t, result.Errno)
 }
 
 func TestWriteFailsAfterAllNodesAreKilled(t *testing.T) {

@@ -33,6 +33,9 @@ func (k *Killer) RunSearch(search func() error) error {
 	return err
 }
 
+// HasSearchFailed reports whether the last RunSearch has returned an error.
+func (k *Killer) HasSearchFailed() bool { return k.threads.hasFailed.Load() }
+
 func (t *searchThreads) sumRunTime() (total int64) {
 	const threadRunTimeClock = 6 // CPUCLOCK_PERTHREAD_MASK and CPUCLOCK_SCHED
 	if t.hasFailed.Load() {

@@ -21,6 +21,7 @@ func (Kernel) NoteLostLocks([]vfs.LostLock)                   {}
 func (Kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 func (Kernel) HoldConnection(uint64, func() bool)             {}
 
+func (Kernel) HoldLaterCalls() (release func())                                     { return func() {} }
 func (Kernel) HasConnectionEnded() bool                                             { return false }
 func (Kernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool      { return true }
 func (Kernel) OpenKernelSize(context.Context, uint32, uint64) kernelcopy.KernelSize { return nil }

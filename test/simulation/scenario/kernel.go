@@ -131,6 +131,8 @@ func (k *kernel) InvalidateChildren(directory uint64) {
 	maps.DeleteFunc(k.directories, isCovered)
 }
 
+func (*kernel) HoldLaterCalls() (release func()) { return func() {} }
+
 func (*kernel) NoteLostLocks([]vfs.LostLock) {}
 
 func (*kernel) WaitForCloses(context.Context, uint64) error { return nil }

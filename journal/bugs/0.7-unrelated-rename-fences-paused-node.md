@@ -4,7 +4,7 @@
 
 **Cause.** Nothing knew which kernels have an inode.
 
-**Fix.** The store's leader records that for new inodes; see [Fewer recipients](../decisions/broadcasts.md#fewer-recipients). Older inodes, and all on etcd, still reach every member (L400).
+**Fix.** The store's leader records that for new inodes; see [Fewer recipients](../decisions/broadcasts.md#fewer-recipients). Older inodes, and all on etcd, still reach every member, but [fence none](0.7-follower-is-fenced.md).
 
 **Tests.** `TestRenameOfAnUnrelatedDirectoryFencesNoPausedNode`, `TestChangesOfNewInodesWaitOnlyForTheNodesThatHaveThem`, and `internal/vfs/broadcast_recipients_test.go`.
 Four tests of package `vfs` gave a node an inode by its number, which no kernel can do. They now look it up first. The broadcast probe of `TestCostOfAFault` makes its readers unknown, so it still reaches all members.

@@ -141,7 +141,7 @@ which members have read or written one of its entries (package `readers`). The c
 | A former leader's read, which has stalled after its confirmation | It can see the next term's inodes, so it is discarded if the term has changed. A 0.6 replica does not do that, so nothing is tracked until all have a later version |
 
 Everything else has no report, and reaches all members as before: etcd, a lost reply, an adopted key, an evicted page, a fourth reader, and a client without a member, such as `fsck`.
-The sender's own key is still part of the commit, because the report arrives after it. L400 is what remains. A silent reader could be skipped instead of fenced in `lock.Manager.Broadcast`, whichever list it has.
+The sender's own key is still part of the commit, because the report arrives after it. A silent recipient is [skipped](skipped-members.md), whichever list it is in.
 
 A tester showed that the rule for a rejoin or reload is wide: after a rolling reload, an earlier directory reaches every node that reloaded later. The id of each mount's first incarnation in its member record would narrow that; it is not built.
 

@@ -24,6 +24,8 @@ compaction owner is replaced without a fence. The end of the process, which the 
 
 With a node's daemon paused for 30 s under SQLite in WAL mode, `samtools sort` and a redirection, on each store, no job failed and no file was marked.
 
+A member that has only copies of what the call changes is [skipped](skipped-members.md) instead.
+
 ## The takeover
 
 The slowest conflicting call of `fault_matrix.py` on 4 nodes with the file fence. It was 7.3 s before.
@@ -66,4 +68,4 @@ The script's own disk faults no longer reach the NBD server, and two runs passed
 ## Cost
 
 On the bundled store each member now makes one read and two requests for a lease's age every 400 ms, as it did on etcd. No request of a file operation changes.
-A `chown` or the rename of a directory waits for all members, and so fences a silent one. While a node is silent, no freed space is reused, unless a write needs it.
+While a node is silent, no freed space is reused, unless a write needs it.

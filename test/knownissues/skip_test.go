@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -61,4 +62,13 @@ func TestPausedReaderIsSkippedAndCatchesUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangeOfAFileThatAPausedNodeCanWriteFailsNoOtherOutput(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	path := c.GetMount(0, "table")
+	testfs.WriteFile(t, path, "first\n")
+	testfs.OpenInProcess(t, c.GetMount(1, "table"), os.O_RDWR)
+	knownbug.ExpectViolation(t, "L520", symptomEIO, c.checkOutputAfterPause(func() { testfs.Append(t, path, "second\n") }))
 }

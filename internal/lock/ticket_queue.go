@@ -152,7 +152,7 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			return false, err
 		}
 		holders, isIssued, isEmpty := p.tryIssueTicket(b, arrivalCount)
-		switch {
+		switch q.listener.followers = nil; {
 		case isIssued:
 			return true, nil
 		case isEmpty:
@@ -160,11 +160,13 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 			if !q.listener.hasSilentBlocker { // Each earlier waiter is checked by its own successor.
 				b.waiters = b.waiters[len(b.waiters)-1:]
 			}
-			q.listener.followers = nil
 			err = q.listener.waitForWakeUp(q.getWaitContext(), membership.HeartbeatInterval, b.waiters)
 		default:
-			q.listener.followers = slices.DeleteFunc(b.readers, func(id uint64) bool { return slices.Contains(b.writers, id) })
-			err = p.waitForHolders(q.getWaitContext(), holders)
+			waitContext := q.getWaitContext()
+			if membership.AllowsExpiry(waitContext) { // The loss of a lock with pages ends the incarnation of its holder.
+				q.listener.followers = slices.DeleteFunc(b.readers, func(id uint64) bool { return slices.Contains(b.writers, id) })
+			}
+			err = p.waitForHolders(waitContext, holders)
 		}
 		if errors.Is(err, membership.ErrSilentBlocker) { // The position must not keep other calls from ending that member's lease.
 			q.mutex.Lock()

@@ -71,6 +71,7 @@ func (i *Incarnation) tryExtendValidity(ctx context.Context) (needsRepetition bo
 		outage := now - previous + ValidityWindow
 		i.reconnectDeadline.Store(max(i.reconnectDeadline.Load(), int64(now+min(outage/2, maxReconnectTime))))
 	}
+	i.skip.validRevision = snapshot.Revision
 	i.validUntil.Store(int64(sentAt + ValidityWindow))
 	renewed := make(chan struct{})
 	close(*i.renewed.Swap(&renewed))

@@ -45,8 +45,8 @@ type Config struct {
 	// RecoveryDisk is Disk without a fence. Only a recovery writes to it.
 	RecoveryDisk DiskWriter
 	// Resync, unless it is nil, lets other members skip this one while it is silent. It runs afterwards, without validity, and must
-	// drop all that they may have changed. An error ends the incarnation.
-	Resync func(*Incarnation) error
+	// drop all that they may have changed after validRevision. An error ends the incarnation.
+	Resync func(incarnation *Incarnation, validRevision int64) error
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 

@@ -23,9 +23,10 @@ import (
 
 // skipState is this member's side of the protocol.
 type skipState struct {
-	// isResyncDue belongs to the heartbeat.
-	isResyncDue bool
-	resyncCount atomic.Uint64
+	// These two belong to the heartbeat. validRevision is that of the last one that has extended the validity.
+	isResyncDue   bool
+	validRevision int64
+	resyncCount   atomic.Uint64
 	// mutex is held across the commits that follow a change of isForbidden.
 	mutex       wait.Mutex
 	isForbidden atomic.Bool
@@ -97,7 +98,7 @@ func (i *Incarnation) resyncIfDue(ctx context.Context, alive kv.Pair) (hasResync
 	} else if !i.skip.isResyncDue {
 		return false, nil
 	}
-	if err := i.Resync(i); err != nil {
+	if err := i.Resync(i, i.skip.validRevision); err != nil {
 		slog.Error("other nodes have skipped this one, and it cannot resync; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
 		i.end()
 		return false, kv.ErrFenced

@@ -51,10 +51,11 @@ func runBesidePausedMember(t *testing.T, name string, testCase func(t *testing.T
 	})
 }
 
-func (c *pausedMemberCase) hasLease() bool {
+// readAliveValue returns "" after the end of the lease.
+func (c *pausedMemberCase) readAliveValue() string {
 	pair, err := c.volume.Client.ReadKey(c.t.Context(), meta.ClassAlive.Key(c.writer.GetIncarnation()))
 	require.NoError(c.t, err)
-	return pair.Exists()
+	return string(pair.Value)
 }
 
 func (c *pausedMemberCase) pauseWithPageLock() {
@@ -69,18 +70,37 @@ func TestBackgroundTasksLeaveAPausedMemberItsLease(t *testing.T) {
 		c.pauseWithPageLock()
 		readTime := c.read(c.reader)
 		time.Sleep(pause)
-		require.True(t, c.hasLease())
+		require.Equal(t, meta.SkippableMember, c.readAliveValue())
 		c.isPaused.Store(false)
 		time.Sleep(2 * atime.StoreDelay)
 		c.requireStoredTime(readTime)
 	})
-	runBesidePausedMember(t, "a call behind an access time ends the lease", func(t *testing.T, c *pausedMemberCase) {
+	runBesidePausedMember(t, "a call behind an access time skips the member", func(t *testing.T, c *pausedMemberCase) {
 		c.pauseWithPageLock()
 		start := c.read(c.reader)
 		time.Sleep(2 * atime.FlushInterval)
 		c.change(c.reader, vfs.AttributeChange{Size: new(uint64(0))})
-		require.False(t, c.hasLease())
+		require.Equal(t, meta.SkippedMember, c.readAliveValue())
 		require.Less(t, time.Since(start), 15*time.Second)
+	})
+	runBesidePausedMember(t, "an access time takes no lock from a skipped member", func(t *testing.T, c *pausedMemberCase) {
+		other, err := c.reader.Make(t.Context(), describeFile("other"))
+		require.NoError(t, err)
+		openFile(t, c.writer, other.Inode, vfs.OpenOptions{})
+		_, err = c.pausedHandle.ReadPages(t.Context(), 0, make([]byte, 4096))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		incarnation := c.writer.GetIncarnation()
+		c.isPaused.Store(true)
+		time.Sleep(membership.ValidityWindow)
+		_, err = c.reader.SetAttributes(t.Context(), other.Inode, vfs.AttributeChange{Size: new(uint64(1))})
+		require.NoError(t, err)
+		require.Equal(t, meta.SkippedMember, c.readAliveValue())
+		c.read(c.reader)
+		time.Sleep(pause)
+		c.isPaused.Store(false)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, incarnation, c.writer.GetIncarnation())
 	})
 	runBesidePausedMember(t, "only the close waits for a subscriber", func(t *testing.T, c *pausedMemberCase) {
 		time.Sleep(5 * time.Second)
@@ -89,10 +109,10 @@ func TestBackgroundTasksLeaveAPausedMemberItsLease(t *testing.T) {
 		c.isPaused.Store(true)
 		time.Sleep(pause)
 		require.EqualValues(t, 8, c.getStoredRecord().Size)
-		require.True(t, c.hasLease())
+		require.Equal(t, meta.SkippableMember, c.readAliveValue())
 		start := time.Now()
 		require.NoError(t, handle.Flush(t.Context(), 1))
-		require.False(t, c.hasLease())
+		require.Equal(t, meta.SkippedMember, c.readAliveValue())
 		require.Less(t, time.Since(start), 15*time.Second)
 	})
 }

@@ -24,7 +24,7 @@ const resyncMutexTimeout = 3 * time.Second
 var errNoSession = errors.New("the node has not finished its join")
 
 // resync is membership.Config.Resync.
-func (fs *FileSystem) resync(incarnation *membership.Incarnation) error {
+func (fs *FileSystem) resync(incarnation *membership.Incarnation, validRevision int64) error {
 	s := fs.session.Load()
 	if s == nil || s.Incarnation != incarnation {
 		return errNoSession
@@ -37,7 +37,7 @@ func (fs *FileSystem) resync(incarnation *membership.Incarnation) error {
 	group.SetLimit(keyConcurrency)
 	for _, n := range fs.table.listAll() {
 		if isMissed[n.GetNumber()] {
-			group.Go(func() error { return s.resyncMissedInode(n.GetNumber()) })
+			group.Go(func() error { return s.resyncMissedInode(n.GetNumber(), validRevision) })
 		} else if s.subscriptions.NeedsKey(&n.subscription) && n.GetMode() == metacache.Unlocked {
 			group.Go(func() error { return s.resyncUnsubscribedInode(n.GetNumber()) })
 		}
@@ -64,11 +64,16 @@ func (s *session) listMissedInodes() (map[uint64]bool, error) {
 }
 
 // resyncMissedInode leaves the key, which is served as usual once the validity has returned.
-func (s *session) resyncMissedInode(number uint64) error {
+func (s *session) resyncMissedInode(number uint64, validRevision int64) error {
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
 	if n.GetMode() == metacache.Exclusive { // Nobody skips that lock, nor takes it from a lost shared one.
 		return nil
+	} else if n.GetMode() == metacache.Shared {
+		key, err := s.Client.ReadKey(s.Lifetime, lock.GetSharedKey(number, s.ID))
+		if err != nil || (key.Exists() && key.ModRevision <= validRevision) { // A later key can be from a grant in flight.
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(s.Lifetime, resyncMutexTimeout)
 	defer cancel()

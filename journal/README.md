@@ -62,6 +62,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)
 - [After a restore, an old chunk is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
 - [A lease ends only when that helps another node](decisions/silent-members.md)
+- [A silent member that only caches or follows is skipped](decisions/skipped-members.md)
 - [Scattered frees are swept in block order](decisions/scattered-frees.md)
 - [What a fault costs in a large cluster](decisions/faults-of-many-nodes.md)
 - [One packet for each node and interval](decisions/strict-pacing.md)

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/completeness"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
@@ -138,9 +137,12 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 		// The refresh can wait for a call on this node, and that for a node that waits for the predecessor.
 		go s.locks.FollowPredecessorNotifications(ctx, s.serveRecall)
 		err := s.applyBroadcastsForPredecessor(ctx)
-		if s == adopter && adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }) != nil {
-			s.End() // The next session pins the open files.
-			return kv.ErrFenced
+		// A later session pins in the background too, but only the predecessor's pins protect older orphans until then.
+		if err := adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }); err != nil {
+			if s == adopter {
+				s.End() // The next session pins the open files.
+			}
+			return err
 		}
 		return errors.Join(err, adoptEach(maps.Keys(inodes), func(n *inode) error {
 			if !n.subscription.HasReader() {

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/markrequest"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -32,7 +35,10 @@ func retireNode(t *testing.T, v *memvolume.Volume, prepare func(*vfs.FileSystem)
 }
 
 func startSuccessor(ctx context.Context, t *testing.T, v *memvolume.Volume, predecessor uint64, kernel vfs.Kernel) *vfs.FileSystem {
-	member := v.NewConfig(nil, nil)
+	return startSuccessorWithConfig(ctx, t, v, predecessor, kernel, v.NewConfig(nil, nil))
+}
+
+func startSuccessorWithConfig(ctx context.Context, t *testing.T, v *memvolume.Volume, predecessor uint64, kernel vfs.Kernel, member membership.Config) *vfs.FileSystem {
 	member.Predecessor = predecessor
 	fs, err := vfs.Start(ctx, vfs.Config{Membership: member, Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
 	require.NoError(t, err)
@@ -121,5 +127,45 @@ func TestSuccessorAnswersForItsPredecessorDuringTheRefresh(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, refreshKernel(ctx))
 		require.NoError(t, ctx.Err())
+	})
+}
+
+// The leave of the predecessor deletes its pins, and follows the refresh.
+func TestUnlinkedFilesSurviveAFenceOfTheSuccessorBeforeItsPins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fileCount = 200
+		v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
+		var states []vfs.HandleState
+		retired := retireNode(t, v, func(fs *vfs.FileSystem) {
+			var handles []*vfs.Handle
+			for index := range fileCount {
+				handles = append(handles, openFile(t, fs, publishSmallFile(t, fs, fmt.Sprint(index)), vfs.OpenOptions{}))
+				require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fmt.Sprint(index), false))
+			}
+			time.Sleep(5 * time.Second)
+			for _, handle := range handles {
+				states = append(states, handle.Export())
+			}
+		})
+		member := v.NewConfig(func() memstore.Delivery { return memstore.Delivery{RequestDelay: 10 * time.Millisecond} }, nil)
+		successor := startSuccessorWithConfig(t.Context(), t, v, retired, cachelessKernel{}, member)
+		var handles []*vfs.Handle
+		for _, state := range states {
+			handles = append(handles, successor.ImportHandle(state, false))
+		}
+		refreshKernel, err := successor.AdoptHandles(t.Context())
+		require.NoError(t, err)
+		members, err := membership.ListMembers(t.Context(), v.Client)
+		require.NoError(t, err)
+		require.NoError(t, v.Client.RevokeLease(t.Context(), members[1].Lease))
+		require.Eventually(t, func() bool { return successor.CheckHealth() != nil }, handoverStepTimeout, time.Millisecond)
+		require.NoError(t, refreshKernel(t.Context()))
+		require.Equal(t, 2*fileCount, v.CountKeys(meta.ClassPin))
+		successor.RevokePredecessor()
+		time.Sleep(time.Minute)
+		for _, handle := range handles {
+			_, err := handle.Read(t.Context(), 0, make([]byte, 1))
+			require.NoError(t, err)
+		}
 	})
 }

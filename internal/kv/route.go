@@ -53,6 +53,8 @@ type probe struct {
 	connection *grpc.ClientConn
 	status     *pb.StatusResponse
 	err        error
+	// refusesConnections means that the endpoint answers on its established connection, but transactions need a new one, which has failed.
+	refusesConnections bool
 }
 
 func probeEndpoint(ctx context.Context, connection *grpc.ClientConn) probe {
@@ -64,7 +66,7 @@ func probeEndpoint(ctx context.Context, connection *grpc.ClientConn) probe {
 			err = errNoLeader
 		}
 	}
-	return probe{connection, status, err}
+	return probe{connection: connection, status: status, err: err}
 }
 
 // pollEndpoint sends probes of connection for statusTimeout, at least one, and then the zero probe.
@@ -95,13 +97,14 @@ func isLeader(status *pb.StatusResponse) bool {
 }
 
 // selectProbe returns the leader of the highest term, or else a follower in that term, which forwards requests. It
-// is confirmed if it leads and most endpoints agree, or if all agree.
+// is confirmed if it leads and most endpoints agree, or if all agree. In that term, an endpoint that refuses connections comes last,
+// and confirms nothing, because its next attempt may succeed.
 func selectProbe(probes map[*grpc.ClientConn]probe, endpointCount int) (best probe, isConfirmed bool, err error) {
 	for _, answer := range probes {
 		term, bestTerm := answer.status.GetRaftTerm(), best.status.GetRaftTerm()
 		if answer.err != nil {
 			err = errors.Join(err, answer.err)
-		} else if best.status == nil || term > bestTerm || (term == bestTerm && isLeader(answer.status)) {
+		} else if best.status == nil || term > bestTerm || (term == bestTerm && !answer.refusesConnections && (best.refusesConnections || isLeader(answer.status))) {
 			best = answer
 		}
 	}
@@ -110,7 +113,7 @@ func selectProbe(probes map[*grpc.ClientConn]probe, endpointCount int) (best pro
 	}
 	agreementCount := 0
 	for _, answer := range probes {
-		if answer.err == nil && answer.status.GetRaftTerm() == best.status.GetRaftTerm() {
+		if answer.err == nil && !answer.refusesConnections && answer.status.GetRaftTerm() == best.status.GetRaftTerm() {
 			agreementCount++
 		}
 	}
@@ -137,6 +140,7 @@ func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) (e
 		if answer := <-answers; answer.connection == nil {
 			pollerCount--
 		} else {
+			answer.refusesConnections = answer.err == nil && !b.transports[answer.connection].acceptsConnections(b.lifetime)
 			probes[answer.connection] = answer
 			best, isConfirmed, err = b.selectOwnProbe(probes)
 		}

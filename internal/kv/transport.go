@@ -22,6 +22,9 @@ import (
 // it. The endpoint is then a gRPC proxy, or its replica has stopped or has been downgraded.
 const frameRetryInterval = 10 * time.Second
 
+// redialTimeout is above the time that the handshakes take on a slow link.
+const redialTimeout = 2 * time.Second
+
 // transport carries transactions to one endpoint: in the frame protocol if that has it, and otherwise in gRPC.
 type transport struct {
 	frames *frame.Client
@@ -30,6 +33,8 @@ type transport struct {
 	framesFrom atomic.Int64
 	// lacksLeaseFrames means that the endpoint has refused a frame about a lease.
 	lacksLeaseFrames atomic.Bool
+	// isRedialing is set while acceptsConnections tries to connect.
+	isRedialing atomic.Bool
 	// sendInterval is shared by the transports of a backend.
 	sendInterval *sendInterval
 }
@@ -52,6 +57,25 @@ func (t *transport) chooseProtocol(version string) {
 func (t *transport) usesFrames() bool {
 	from := time.Duration(t.framesFrom.Load())
 	return from == 0 || from <= wait.GetMonotonicTime()
+}
+
+// acceptsConnections reports false if the latest attempt to connect has failed, and then starts another, which ends with lifetime.
+func (t *transport) acceptsConnections(lifetime context.Context) bool {
+	lastDial, redial := &t.grpc.LastDial, t.grpc.Redial
+	if t.usesFrames() {
+		lastDial, redial = &t.frames.LastDial, t.frames.Redial
+	}
+	if !lastDial.HasFailed() {
+		return true
+	} else if !t.isRedialing.Swap(true) {
+		go func() {
+			defer t.isRedialing.Store(false)
+			ctx, cancel := context.WithTimeout(lifetime, redialTimeout)
+			defer cancel()
+			redial(ctx)
+		}()
+	}
+	return false
 }
 
 // callTxn also returns the member id of the leader, or 0 if the response has none.

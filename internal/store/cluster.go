@@ -96,6 +96,9 @@ func (current *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusRes
 	if replicaStatus.Recovery != "" {
 		response.Errors = append(response.Errors, replicaStatus.Recovery)
 	}
+	if err := current.replica.CheckProgress(); err != nil {
+		response.Errors = append(response.Errors, err.Error())
+	}
 	if replicaStatus.Leader == 0 {
 		response.Errors = append(response.Errors, rpctypes.ErrNoLeader.Error())
 	}

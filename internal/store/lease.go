@@ -26,7 +26,7 @@ const (
 )
 
 // leaseDeadlines is the leader's record of when client leases expire. A lease without an entry has
-// its whole TTL left, so an election renews all leases but those of an overdueReport. So does a pause of the leader without an
+// its whole TTL left, so an election renews all leases. So does a pause of the leader without an
 // election, during which no client could renew. A deadline that had passed at a check is final for the rest
 // of the term, because the revocation may be in the log.
 type leaseDeadlines struct {
@@ -34,6 +34,8 @@ type leaseDeadlines struct {
 	term      uint64
 	usedAt    time.Time
 	deadlines map[int64]time.Time
+	// inherited has the earlier deadlines of the leases that were overdue before this term, until their next renewal.
+	inherited map[int64]time.Time
 	// report is the last one that this replica got as a follower.
 	report     overdueReport
 	reportedAt time.Time
@@ -45,11 +47,14 @@ func (leases *leaseDeadlines) getRemaining(term uint64, id, ttl int64, renew boo
 	defer leases.mutex.Unlock()
 	now := time.Now()
 	if term > leases.term {
-		leases.term, leases.deadlines = term, leases.inheritDeadlines(now)
+		leases.term, leases.deadlines, leases.inherited = term, map[int64]time.Time{}, leases.inheritDeadlines(now)
 	} else if now.Sub(leases.usedAt) > maxLeaseCheckGap {
 		maps.DeleteFunc(leases.deadlines, func(_ int64, deadline time.Time) bool { return deadline.After(leases.usedAt) })
+		clear(leases.inherited)
 	}
-	leases.usedAt = now
+	if leases.usedAt = now; renew {
+		delete(leases.inherited, id)
+	}
 	if deadline, found := leases.deadlines[id]; !found || renew && deadline.After(now) {
 		leases.deadlines[id] = now.Add(time.Duration(ttl) * time.Second)
 	}
@@ -63,6 +68,7 @@ func (leases *leaseDeadlines) retainLeases(keep func(id int64) bool) {
 	for id := range leases.deadlines {
 		if !keep(id) {
 			delete(leases.deadlines, id)
+			delete(leases.inherited, id)
 		}
 	}
 }
@@ -168,7 +174,7 @@ func (current *server) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTim
 	return serveOnLeader(ctx, current, pb.Lease_LeaseTimeToLive_FullMethodName, request, func() (*pb.LeaseTimeToLiveResponse, error) {
 		response := &pb.LeaseTimeToLiveResponse{Header: current.buildHeader(), ID: request.ID, TTL: -1}
 		if response.GrantedTTL, response.Keys = current.replica.Engine.GetLease(request.ID, request.Keys); response.GrantedTTL != 0 {
-			response.TTL = max(0, int64(current.leases.getRemaining(response.Header.RaftTerm, request.ID, response.GrantedTTL, false)/time.Second))
+			response.TTL = max(0, int64(current.leases.getReportedRemaining(response.Header.RaftTerm, request.ID, response.GrantedTTL)/time.Second))
 		}
 		return response, nil
 	})

@@ -42,9 +42,10 @@ func TestNewLeaderKeepsTheDeadlinesOfOverdueLeases(t *testing.T) {
 			}
 			follower.setReport(leader.listOverdue(term, map[int64]int64{overdueLease: ttl, renewedLease: ttl}))
 			time.Sleep(test.electionDuration)
-			require.Equal(t, test.expectedRemaining, follower.getRemaining(term+1, overdueLease, ttl, false), name)
-			require.Equal(t, ttl*time.Second, follower.getRemaining(term+1, renewedLease, ttl, false), name)
+			require.Equal(t, test.expectedRemaining, follower.getReportedRemaining(term+1, overdueLease, ttl), name)
+			require.Equal(t, ttl*time.Second, follower.getReportedRemaining(term+1, renewedLease, ttl), name)
 			require.Equal(t, ttl*time.Second, follower.getRemaining(term+1, overdueLease, ttl, true), name)
+			require.Equal(t, ttl*time.Second, follower.getReportedRemaining(term+1, overdueLease, ttl), name)
 		})
 	}
 }

@@ -37,8 +37,8 @@ func RegisterGauges() {
 			return 0
 		})
 	}
-	register("leasefs_store_is_leader", "1 if this replica serves as the leader.", func(current *server) float64 {
-		if current.replica.GetStatus().Serving {
+	register("leasefs_store_is_leader", "1 if this replica serves as the leader, and can commit.", func(current *server) float64 {
+		if current.replica.GetStatus().Serving && current.replica.CheckProgress() == nil {
 			return 1
 		}
 		return 0
@@ -57,7 +57,7 @@ func RegisterGauges() {
 	})
 }
 
-// CheckHealth returns nil if this process's replica has recovered, knows a leader and has caught up with it.
+// CheckHealth returns nil if this process's replica has recovered, knows a leader, has caught up with it, and can write.
 func CheckHealth() error {
 	current := activeServer.Load()
 	if current == nil {
@@ -68,6 +68,9 @@ func CheckHealth() error {
 	}
 	if current.replica.GetStatus().Leader == 0 {
 		return errors.New("the cluster has no leader")
+	}
+	if err := current.replica.CheckProgress(); err != nil {
+		return err
 	}
 	if !current.replica.IsCaughtUp() {
 		return fmt.Errorf("the replica has not caught up to within %s of the leader", catchup.MaxLag)

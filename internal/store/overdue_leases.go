@@ -10,8 +10,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// Renewals are not replicated. So each follower asks the leader which leases are overdue, and does not restart their
-// time to live if it is elected. A report that is missing only delays their expiry.
+// Renewals are not replicated. So each follower asks the leader which leases are overdue, and keeps reporting their
+// age if it is elected. They expire only a whole TTL after the election, because a renewal can have followed the report.
 const (
 	leaseServiceName  = "leasefs.Leases"
 	listOverdueMethod = "ListOverdue"
@@ -28,11 +28,22 @@ const (
 // overdueReport has the remaining time of each overdue lease.
 type overdueReport map[int64]time.Duration
 
+// getReportedRemaining returns a lower bound of getRemaining, from which nodes compute the age of a lease.
+func (leases *leaseDeadlines) getReportedRemaining(term uint64, id, ttl int64) time.Duration {
+	remaining := leases.getRemaining(term, id, ttl, false)
+	leases.mutex.Lock()
+	defer leases.mutex.Unlock()
+	if deadline, isInherited := leases.inherited[id]; isInherited {
+		return min(remaining, time.Until(deadline))
+	}
+	return remaining
+}
+
 // listOverdue returns nothing if all leases are overdue, because the leader is then the likely cause.
 func (leases *leaseDeadlines) listOverdue(term uint64, ttls map[int64]int64) overdueReport {
 	report := overdueReport{}
 	for id, ttl := range ttls {
-		if remaining := leases.getRemaining(term, id, ttl, false); remaining < time.Duration(ttl)*time.Second-maxRenewalInterval {
+		if remaining := leases.getReportedRemaining(term, id, ttl); remaining < time.Duration(ttl)*time.Second-maxRenewalInterval {
 			report[id] = remaining
 		}
 	}
@@ -48,7 +59,7 @@ func (leases *leaseDeadlines) setReport(report overdueReport) {
 	leases.report, leases.reportedAt = report, time.Now()
 }
 
-// inheritDeadlines returns the first deadlines of a term, and requires mutex.
+// inheritDeadlines returns the inherited deadlines of a new term, and requires mutex.
 func (leases *leaseDeadlines) inheritDeadlines(now time.Time) map[int64]time.Time {
 	deadlines := map[int64]time.Time{}
 	if now.Sub(leases.reportedAt) <= maxOverdueReportAge {
@@ -75,7 +86,7 @@ func (current *server) registerOverdueService(rpcServer grpc.ServiceRegistrar) {
 	}}}, nil)
 }
 
-// pollOverdueLeases ignores errors, because a missing report only delays an expiry.
+// pollOverdueLeases ignores errors, because a missing report only delays a takeover.
 func (current *server) pollOverdueLeases(ctx context.Context) {
 	wait.Repeat(ctx, overduePollInterval, func() {
 		replicaStatus := current.replica.GetStatus()

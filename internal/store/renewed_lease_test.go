@@ -1,12 +1,11 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestElectionKeepsTheDeadlineOfARenewedLease(t *testing.T) {
@@ -20,10 +19,6 @@ func TestElectionKeepsTheDeadlineOfARenewedLease(t *testing.T) {
 		}
 		follower.setReport(leader.listOverdue(term, map[int64]int64{lateLease: ttl, punctualLease: ttl}))
 		granted := leader.getRemaining(term, lateLease, ttl, true)
-		var violation error
-		if remaining := follower.getRemaining(term+1, lateLease, ttl, false); remaining < granted {
-			violation = fmt.Errorf("the new leader leaves %v of the granted %v", remaining, granted)
-		}
-		knownbug.ExpectViolation(t, "W300", "of the granted 20s", violation)
+		require.Equal(t, granted, follower.getRemaining(term+1, lateLease, ttl, false))
 	})
 }

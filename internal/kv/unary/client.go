@@ -21,6 +21,8 @@ const maxIdleConnections = 8
 
 // Client calls a method of one server. It is safe for concurrent use.
 type Client struct {
+	LastDial rawio.DialResult
+
 	address, method string
 	tls             *tls.Config
 
@@ -76,13 +78,21 @@ func (c *Client) takeConnection(ctx context.Context, deadline time.Time) (*conne
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	socket, err := rawio.Dial(ctx, c.address)
-	if err != nil {
+	if c.LastDial.Record(ctx, err); err != nil {
 		return nil, err
 	}
 	if c.tls == nil {
 		return newConnection(socket, "http", c.address, c.method), nil
 	}
 	return newConnection(tls.Client(socket, c.tls), "https", c.address, c.method), nil
+}
+
+// Redial updates LastDial, with a connection that it closes again.
+func (c *Client) Redial(ctx context.Context) {
+	socket, err := rawio.Dial(ctx, c.address)
+	if c.LastDial.Record(ctx, err); err == nil {
+		_ = socket.Close()
+	}
 }
 
 func (c *Client) putConnection(connection *connection, isInterrupted bool) {

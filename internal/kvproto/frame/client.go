@@ -22,6 +22,8 @@ var errAborted = errors.New("the client has stopped waiting for this server")
 
 // Client calls one server. It is safe for concurrent use.
 type Client struct {
+	LastDial rawio.DialResult
+
 	address string
 	tls     *tls.Config
 	// mutex is held while connection is being replaced.
@@ -55,6 +57,14 @@ func (c *Client) Call(ctx context.Context, request Message, timeout time.Duratio
 	}
 }
 
+// Redial updates LastDial, with a connection that it closes again.
+func (c *Client) Redial(ctx context.Context) {
+	stream, err := c.dialStream(ctx)
+	if c.LastDial.Record(ctx, err); err == nil {
+		newClientConnection(stream).retire()
+	}
+}
+
 func (c *Client) replaceConnection(ctx context.Context, retired *clientConnection, deadline time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, deadline-wait.GetMonotonicTime())
 	defer cancel()
@@ -72,7 +82,7 @@ func (c *Client) replaceConnection(ctx context.Context, retired *clientConnectio
 		return errAborted
 	}
 	stream, err := c.dialStream(ctx)
-	if err != nil {
+	if c.LastDial.Record(ctx, err); err != nil {
 		return err
 	}
 	if c.connection.Store(newClientConnection(stream)); c.isClosed.Load() {

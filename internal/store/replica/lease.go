@@ -63,9 +63,22 @@ func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
 }
 
 func (replica *Replica) updateLease() {
-	if !replica.status.Load().Serving || replica.abdicatedTerm == replica.hardState.Term {
-		return
+	if replica.mayHaveLease() && !replica.isCommitStalled() {
+		replica.setLeaseExpiry(replica.getQuorumTime() + leaseDuration)
 	}
+}
+
+func (replica *Replica) mayHaveLease() bool {
+	return replica.status.Load().Serving && replica.abdicatedTerm != replica.hardState.Term
+}
+
+// isSoleLeader is HasLease, except that it also holds while commits stall. It requires mutex.
+func (replica *Replica) isSoleLeader() bool {
+	return replica.mayHaveLease() && readLeaseTime() < replica.getQuorumTime()+leaseDuration
+}
+
+// getQuorumTime returns the send time of the last heartbeat that a majority has answered. It requires mutex.
+func (replica *Replica) getQuorumTime() int64 {
 	sendTimes := make([]int64, 0, 8)
 	for _, member := range replica.members {
 		if member.ID == replica.id {
@@ -75,7 +88,7 @@ func (replica *Replica) updateLease() {
 		}
 	}
 	slices.Sort(sendTimes)
-	replica.setLeaseExpiry(sendTimes[(len(sendTimes)-1)/2] + leaseDuration)
+	return sendTimes[(len(sendTimes)-1)/2]
 }
 
 func (replica *Replica) setLeaseExpiry(expiry int64) {

@@ -22,6 +22,9 @@ import (
 // maxPromotionLag is how many entries a learner may lack and still be promoted.
 const maxPromotionLag = 256
 
+// removalCheckTimeout is how long a removal waits for the remaining voters to store a new entry.
+const removalCheckTimeout = 3 * time.Second
+
 func findMember(members []state.Member, id uint64) int {
 	return slices.IndexFunc(members, func(member state.Member) bool { return member.ID == id })
 }
@@ -208,7 +211,7 @@ func (replica *Replica) PromoteMember(ctx context.Context, id uint64) error {
 	})
 }
 
-// RemoveMember removes a member, unless the remaining voters would lack a responsive majority.
+// RemoveMember removes a member, unless the remaining voters would lack a majority that answers and stores entries.
 // It returns once a checkpoint of this replica has the removal.
 func (replica *Replica) RemoveMember(ctx context.Context, id uint64) error {
 	err := replica.commitRemoval(ctx, id)
@@ -218,25 +221,39 @@ func (replica *Replica) RemoveMember(ctx context.Context, id uint64) error {
 	return err
 }
 
+// commitRemoval first adds an entry that changes nothing, because a replica with a hung disk still answers heartbeats.
 func (replica *Replica) commitRemoval(ctx context.Context, id uint64) error {
+	var testIndex uint64
+	deadline := wait.GetMonotonicTime() + removalCheckTimeout
 	return replica.changeMembers(ctx, id, func(member *state.Member, isRetry bool) (bool, error) {
-		if member == nil && isRetry {
+		switch {
+		case member == nil && isRetry:
 			return true, nil
-		} else if member == nil {
+		case member == nil:
 			return false, rpctypes.ErrGRPCMemberNotFound
-		}
-		voterCount, responsiveCount := 0, 0
-		for _, other := range replica.members {
-			if other.ID != id && !other.IsLearner {
-				if voterCount++; replica.isResponsive(other.ID) {
-					responsiveCount++
-				}
-			}
-		}
-		if responsiveCount <= voterCount/2 {
+		case !replica.hasMajorityWithout(id, 0):
+			return false, rpctypes.ErrGRPCMemberNotEnoughStarted
+		case !isRetry:
+			replica.proposeMemberChange(raftpb.ConfChangeUpdateNode, *member) // If it adds none, an earlier entry is still pending.
+			testIndex = replica.lastEntry.Index
+		case replica.hasMajorityWithout(id, testIndex):
+			replica.proposeMemberChange(raftpb.ConfChangeRemoveNode, *member)
+		case wait.GetMonotonicTime() > deadline:
 			return false, rpctypes.ErrGRPCMemberNotEnoughStarted
 		}
-		replica.proposeMemberChange(raftpb.ConfChangeRemoveNode, *member)
 		return false, nil
 	})
+}
+
+// hasMajorityWithout reports whether most voters other than id are responsive, and have stored the entry at minIndex.
+func (replica *Replica) hasMajorityWithout(id, minIndex uint64) bool {
+	voterCount, workingCount := 0, 0
+	for _, other := range replica.members {
+		if other.ID != id && !other.IsLearner {
+			if voterCount++; replica.isResponsive(other.ID) && replica.getMatchIndex(other.ID) >= minIndex {
+				workingCount++
+			}
+		}
+	}
+	return workingCount > voterCount/2
 }

@@ -27,7 +27,7 @@ func (replica *Replica) buildProbeReply(hello peer.Hello) probeReply {
 	defer replica.mutex.Unlock()
 	reply := probeReply{
 		ClusterID: replica.clusterID, Term: replica.hardState.Term, LastEntry: replica.lastEntry, Applied: replica.applied,
-		Members: replica.members, IsStamped: replica.stampHash != 0, HasLease: replica.HasLease(),
+		Members: replica.members, IsStamped: replica.stampHash != 0, HasLease: replica.isSoleLeader(),
 		MemberID: cmp.Or(replica.id, replica.ownerID), Nonce: replica.nonce, Epochs: replica.identityFile.current.Load().Epochs,
 	}
 	if index := findOwnMember(replica.members, hello.From, hello.PeerAddress); index >= 0 && replica.isLeader() {

@@ -148,6 +148,7 @@ type Replica struct {
 	recoveryState
 	electionState
 	diskStallState
+	quorumStallState
 	successionState
 	catchUpState
 	retentionState
@@ -291,6 +292,7 @@ func (replica *Replica) startRaft() error {
 		for ; replica.ctx.Err() == nil; <-ticker.C {
 			replica.driveRaft(func() {
 				replica.countStalledTick()
+				replica.countQuorumTick()
 				replica.isApplyDue = true
 				replica.tickRaft()
 				replica.updateLease()

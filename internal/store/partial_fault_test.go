@@ -3,7 +3,6 @@ package store_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"path/filepath"
@@ -16,14 +15,14 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/monitoring"
-	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/harness"
 )
 
 const (
 	// outageDuration is several election timeouts.
 	outageDuration = 6 * time.Second
-	// maxAttemptCount allows for elections among starved replicas, which end these outages.
-	maxAttemptCount = 12
+	// recoveryTimeout is far above the time in which a client gets an answer again.
+	recoveryTimeout = 30 * time.Second
 )
 
 // putPeriodically stands for the commits of idle nodes, until the test ends.
@@ -40,21 +39,19 @@ func (replica *testReplica) putPeriodically(t *testing.T) {
 
 func TestLeaderWithAnUnreachablePeerPortIsReplaced(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E317", "deadline exceeded", maxAttemptCount, func(t *testing.T) error {
-		cluster := startCluster(t, 3)
-		client := connectClient(t, cluster.listEndpoints())
-		leader, _ := cluster.findRoles()
-		leader.putPeriodically(t)
-		leader.proxy.configure(func() { leader.proxy.byteLimit = 1 })
-		time.Sleep(3 * time.Second) // The leader's lease expires.
-		_, err := readKeyWithin(t, client, outageDuration)
-		return err
-	})
+	cluster := startCluster(t, 3)
+	client := connectClient(t, cluster.listEndpoints())
+	leader, _ := cluster.findRoles()
+	leader.putPeriodically(t)
+	leader.proxy.configure(func() { leader.proxy.byteLimit = 1 })
+	time.Sleep(3 * time.Second) // The leader's lease expires.
+	_, err := readKeyWithin(t, client, recoveryTimeout)
+	require.NoError(t, err)
 }
 
 // freezeFollower starts three replicas, and returns once the disk of one follower has hung for several seconds.
-func freezeFollower(t *testing.T) (cluster *testCluster, healthyFollower *testReplica, leaderMetricsAddress string) {
-	cluster, metricsAddresses := newCluster(t, 3), map[*testReplica]string{}
+func freezeFollower(t *testing.T) (cluster *testCluster, healthyFollower *testReplica, metricsAddresses map[*testReplica]string) {
+	cluster, metricsAddresses = newCluster(t, 3), map[*testReplica]string{}
 	for _, replica := range cluster.replicas {
 		mount, _ := mountLoopDisk(t)
 		replica.directory, metricsAddresses[replica] = filepath.Join(mount, "data"), allocateAddress()
@@ -66,31 +63,35 @@ func freezeFollower(t *testing.T) (cluster *testCluster, healthyFollower *testRe
 	controlFileSystem(t, followers[0].directory, freezeRequest, 0)
 	t.Cleanup(func() { controlFileSystem(t, followers[0].directory, thawRequest, 0) })
 	time.Sleep(outageDuration)
-	return cluster, followers[1], metricsAddresses[leader]
+	return cluster, followers[1], metricsAddresses
 }
 
 func TestRemovalBesideAHungDiskIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E320", "has succeeded", maxAttemptCount, func(t *testing.T) error {
-		cluster, follower, _ := freezeFollower(t)
-		if cluster.runCommand("member", "remove", follower.name).ExitCode == 0 {
-			return errors.New("the removal of a replica that the quorum needs has succeeded")
-		}
-		return nil
-	})
+	cluster, follower, _ := freezeFollower(t)
+	require.NotZero(t, cluster.runCommand("member", "remove", follower.name).ExitCode)
+	follower.putKey(t, "key", "value")
 }
 
 func TestLeaderThatCannotCommitIsUnhealthy(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E319", "reports success", maxAttemptCount, func(t *testing.T) error {
-		_, follower, metricsAddress := freezeFollower(t)
-		follower.process.Kill()
-		time.Sleep(2 * outageDuration)
-		if _, err := monitoring.Fetch(t.Context(), metricsAddress, "/health"); err == nil {
-			return errors.New("/health reports success, although no commit can succeed")
-		}
-		return nil
+	cluster, follower, metricsAddresses := freezeFollower(t)
+	client := connectClient(t, cluster.listEndpoints())
+	follower.process.Kill()
+	for replica, address := range metricsAddresses {
+		harness.WaitUntil(t, replica.name+" reports the outage", func() bool {
+			_, err := monitoring.Fetch(t.Context(), address, "/health")
+			metrics, _ := monitoring.Fetch(t.Context(), address, "/metrics")
+			return err != nil && !bytes.Contains(metrics, []byte("\nleasefs_store_is_leader 1"))
+		})
+	}
+	harness.WaitUntil(t, "reads block", func() bool {
+		_, err := readKeyWithin(t, client, time.Second)
+		return err != nil
 	})
+	cluster.startReplica(follower)
+	_, err := readKeyWithin(t, client, recoveryTimeout)
+	require.NoError(t, err)
 }
 
 // startStatefulFirewall forwards connections to target. After block, only the established gRPC connections carry data.
@@ -125,13 +126,11 @@ func startStatefulFirewall(t *testing.T, target string) (address string, block f
 
 func TestClientLeavesALeaderThatAcceptsNoNewConnection(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectViolationInAttempts(t, "E318", "deadline exceeded", maxAttemptCount, func(t *testing.T) error {
-		leader, followers := startCluster(t, 3).findRoles()
-		address, block := startStatefulFirewall(t, leader.clientAddress)
-		client := connectClient(t, []string{address, followers[0].clientAddress, followers[1].clientAddress})
-		time.Sleep(time.Second) // The client opens its frame connection.
-		block()
-		_, err := readKeyWithin(t, client, outageDuration)
-		return err
-	})
+	leader, followers := startCluster(t, 3).findRoles()
+	address, block := startStatefulFirewall(t, leader.clientAddress)
+	client := connectClient(t, []string{address, followers[0].clientAddress, followers[1].clientAddress})
+	time.Sleep(time.Second) // The client opens its frame connection.
+	block()
+	_, err := readKeyWithin(t, client, recoveryTimeout)
+	require.NoError(t, err)
 }

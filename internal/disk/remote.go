@@ -29,7 +29,7 @@ func parseRemotePath(path string) ([]string, *tls.Config, error) {
 	if !hasCertificate {
 		return nil, nil, fmt.Errorf("disk %q names no certificate: append %sNAME.crt, a file from 'leasefs certs'", path, certificateParameter)
 	}
-	tlsConfig, err := certificates.LoadMutualTLS(certificatePath)
+	tlsConfig, err := certificates.LoadRenewableTLS(certificatePath)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open disk %q: %w", path, err)
 	}

@@ -8,19 +8,15 @@ import (
 	"net"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/certificates"
 )
 
 // CheckServers returns an error if Connect would fail for lack of a server, or for a certificate. It starts no session, so it may
 // run beside the connections of another process.
 func CheckServers(ctx context.Context, addresses []string, tlsConfig *tls.Config) error {
 	// A server reports its refusal of this certificate only in its reply to a request.
-	options := x509.VerifyOptions{Roots: tlsConfig.RootCAs, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	for _, encoded := range tlsConfig.Certificates[0].Certificate[1:] {
-		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
-			options.Intermediates.AddCert(intermediate)
-		}
-	}
-	if _, err := tlsConfig.Certificates[0].Leaf.Verify(options); err != nil {
+	if err := certificates.Verify(tlsConfig.Certificates[0], tlsConfig.RootCAs, x509.ExtKeyUsageClientAuth); err != nil {
 		return fmt.Errorf("verify this node's certificate: %w", err)
 	}
 	var group errgroup.Group

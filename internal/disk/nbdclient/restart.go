@@ -117,8 +117,9 @@ func (c *connection) checkIdentity(server io.ReadWriter, export exportInfo) erro
 
 // confirmAccess is steps 2 and 3. It ends l, so that resumeSession continues with step 4 or starts again.
 func (c *connection) confirmAccess(ctx context.Context, l *link, owner Owner, serverID string) {
-	isMember, err := false, c.checkRecentWrites(owner)
+	err := c.checkRecentWrites(owner)
 	if err == nil {
+		var isMember bool
 		if isMember, err = owner.ConfirmMembership(ctx); err == nil && !isMember {
 			err = errMembershipLost
 		}

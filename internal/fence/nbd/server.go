@@ -53,7 +53,7 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if config.StripeIndex < 0 || config.StripeIndex >= config.StripeCount {
 		return fmt.Errorf("the stripe index is %d, expected at least 0 and less than the stripe count %d", config.StripeIndex, config.StripeCount)
 	}
-	tlsConfig, err := certificates.LoadMutualTLS(config.CertificatePath)
+	tlsConfig, err := certificates.LoadRenewableTLS(config.CertificatePath)
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,13 @@ func (p pendingFence) runWithKey(ctx context.Context, apply func() error) error 
 	defer func() { _ = p.Client.RevokeLease(ctx, lease) }() // After a failure the lease expires.
 	renewal, stopRenewal := context.WithCancel(ctx)
 	defer stopRenewal()
-	go wait.Repeat(renewal, HeartbeatInterval, func() { _ = renewLeases(renewal, p.Client, lease) })
+	go wait.Repeat(renewal, HeartbeatInterval, func() {
+		if p.isObsolete(renewal) {
+			stopRenewal()
+		} else {
+			_ = renewLeases(renewal, p.Client, lease)
+		}
+	})
 
 	ownKey, victimKeys := meta.ClassPendingFence.Key(p.victimID, uint64(lease)), meta.ClassPendingFence.GetSpan(p.victimID)
 	for {
@@ -98,6 +104,18 @@ func (p pendingFence) runWithKey(ctx context.Context, apply func() error) error 
 			return err
 		}
 	}
+}
+
+// isObsolete reports whether another node has recorded the fence, and this one cannot cut off a successor. Its key then expires, so
+// that a fencer whose disk path has stalled keeps no successor waiting.
+func (p pendingFence) isObsolete(ctx context.Context) bool {
+	if p.identity.IsReusable() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, HeartbeatInterval) // The renewal must not wait.
+	defer cancel()
+	member, err := p.Client.ReadKey(ctx, meta.ClassMember.Key(p.victimID))
+	return err == nil && !member.Exists()
 }
 
 // waitForOtherFences returns once the victim has no pending fence, or its fence is recorded.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -42,7 +43,7 @@ type State struct {
 	// ReportedSizes is keyed by inode, and then by process.
 	ReportedSizes map[uint64]map[uint32]uint64
 	// LostUpdates is keyed by inode.
-	LostUpdates map[uint64][]LostUpdate
+	LostUpdates map[uint64][]mountstate.LostUpdate
 }
 
 // FileState is an openFile.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -14,27 +15,20 @@ import (
 // A loss fails every writable descriptor of its file. But the processes of a forking server, such as PostgreSQL, share their state in
 // memory and open files on their own. One that opened the file afterwards would build on the old content, without any error.
 
-// LostUpdate is a loss of writes through an O_RDWR descriptor.
-type LostUpdate struct {
-	Root procinfo.ForkRoot
-	// Process has that descriptor, which reports the loss to it.
-	Process uint32
-}
-
 type lostUpdates struct {
 	// mutex is a leaf.
 	mutex   sync.Mutex
-	byInode map[uint64][]LostUpdate
+	byInode map[uint64][]mountstate.LostUpdate
 	// roots has each Root in byInode.
 	roots map[procinfo.ForkRoot]bool
 }
 
 // add reports whether the root of update is new.
-func (l *lostUpdates) add(inode uint64, update LostUpdate) (isNewRoot bool) {
+func (l *lostUpdates) add(inode uint64, update mountstate.LostUpdate) (isNewRoot bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.byInode == nil {
-		l.byInode, l.roots = map[uint64][]LostUpdate{}, map[procinfo.ForkRoot]bool{}
+		l.byInode, l.roots = map[uint64][]mountstate.LostUpdate{}, map[procinfo.ForkRoot]bool{}
 	}
 	if !slices.Contains(l.byInode[inode], update) {
 		l.byInode[inode] = append(l.byInode[inode], update)
@@ -43,13 +37,13 @@ func (l *lostUpdates) add(inode uint64, update LostUpdate) (isNewRoot bool) {
 	return isNewRoot
 }
 
-func (l *lostUpdates) list(inode uint64) []LostUpdate {
+func (l *lostUpdates) list(inode uint64) []mountstate.LostUpdate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.byInode[inode])
 }
 
-func (l *lostUpdates) export() map[uint64][]LostUpdate {
+func (l *lostUpdates) export() map[uint64][]mountstate.LostUpdate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	exported := maps.Clone(l.byInode)
@@ -71,7 +65,7 @@ func (l *lostUpdates) removeExitedRoots(proc *procinfo.Reader) {
 	defer l.mutex.Unlock()
 	maps.DeleteFunc(l.roots, func(root procinfo.ForkRoot, _ bool) bool { return exited[root] })
 	for inode, updates := range l.byInode {
-		if l.byInode[inode] = slices.DeleteFunc(updates, func(update LostUpdate) bool { return exited[update.Root] }); len(l.byInode[inode]) == 0 {
+		if l.byInode[inode] = slices.DeleteFunc(updates, func(update mountstate.LostUpdate) bool { return exited[update.Root] }); len(l.byInode[inode]) == 0 {
 			delete(l.byInode, inode)
 		}
 	}
@@ -83,12 +77,22 @@ func (s *Server) NoteLostUpdate(inode uint64, users []uint32) {
 		return
 	}
 	for _, thread := range users {
-		process := s.proc.ReadProcessID(thread)
-		if root := s.proc.ReadForkRoot(process); root.Process != 0 {
-			if s.lostUpdates.add(inode, LostUpdate{root, process}) {
+		if update, isKnown := mountstate.IdentifyLostUpdate(s.proc, thread); isKnown {
+			if update.Save(s.Volume.UUID, inode); s.lostUpdates.add(inode, update) {
 				s.lostUpdates.removeExitedRoots(s.proc)
+				mountstate.LoadLostUpdates(s.proc, s.Volume.UUID) // It removes their files.
 			}
 			return
+		}
+	}
+}
+
+// loadLostUpdates precedes the first request. It adds the losses of this machine's earlier nodes.
+func (s *Server) loadLostUpdates() {
+	mountstate.SaveOrphanedUpdates()
+	for inode, updates := range mountstate.LoadLostUpdates(s.proc, s.Volume.UUID) {
+		for _, update := range updates {
+			s.lostUpdates.add(inode, update)
 		}
 	}
 }
@@ -106,7 +110,7 @@ func (s *Server) checkLostUpdates(ctx context.Context, handle *vfs.Handle) error
 	}
 	process := s.proc.ReadProcessID(opener)
 	root := s.proc.ReadForkRoot(process)
-	if !slices.ContainsFunc(updates, func(update LostUpdate) bool { return update.Root == root && update.Process != process }) {
+	if !slices.ContainsFunc(updates, func(update mountstate.LostUpdate) bool { return update.Root == root && update.Process != process }) {
 		return nil
 	} else if err := handle.CheckNotMarked(ctx); err != nil {
 		return fmt.Errorf("the program of process %d has lost writes to this file, and must be restarted: %w", root.Process, err)

@@ -17,6 +17,7 @@ const validityPublicationInterval = 100 * time.Millisecond
 
 // startWatchdog precedes the first request.
 func (s *Server) startWatchdog(mountPoint string, incarnation uint64, isStandby bool) (err error) {
+	s.loadLostUpdates()
 	if err := s.lostLocks.predecessors.Load(mountPoint, s.device.Number, isStandby); err != nil {
 		return err
 	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {

@@ -23,6 +23,21 @@ A second tester (a model) found these in the first version:
 | One `ENOSPC` without a loss refused all later workers | A close counts only if its incarnation has ended with a buffer |
 | So did a killed holder of a `flock` or OFD lock | Each killed holder is exempt |
 | The opening thread or process had exited | The latest writing process stands for the program |
-| Lost stores to a mapping; a crash and a new mount, which PostgreSQL survives if only a tablespace is on the volume | Open. The watchdog could record the fork roots, as it does for lock holders |
+| A crash and a new mount, which PostgreSQL survives if only a tablespace is on the volume | Fixed; see below |
+| Lost stores to a mapping | Open, and not attempted |
 
 L308 also stays open for read-only descriptors, and for separately started programs that share state without a lock.
+
+## After a crash
+
+Each record is also the name of an empty file in `/dev/shm`, which the machine's next nodes read. The watchdog adds the openers of unfinished updates, or the next node does if the watchdog has died too.
+A clean stop adds none, and killed lock holders are removed. `TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount` has the four cases.
+
+PostgreSQL 15 with a local data directory updated 40,000 rows in a tablespace, and the node was killed and restarted. One run each:
+
+| | Before | Now |
+|---|---|---|
+| The next connection | 40,504 rows, 2,166 of them updated | `EIO` |
+| After a restart of the server | 40,000 updated rows | The same |
+
+A first version read a dead watchdog's state only for its own volume. The start of any other mount on the machine could remove that state first.

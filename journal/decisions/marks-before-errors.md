@@ -59,7 +59,16 @@ before the late mark can still publish there.
 
 Only a record that precedes the fault could prevent that, and other nodes could not tell this fault from the death of the machine: both leave the same store and a silent node. That record would refuse the rename of every file
 that was open for writing at a power loss, also after its `fsync`. A database renames such files while it recovers or recycles its log, and would need an administrator. So one of the two must yield.
-Another holder of the connection, such as the service manager's descriptor store, would only add a process that must die too.
+
+The common way to kill both is to kill their cgroup: `systemctl kill`, `systemd-oomd` or `memory.oom.group`.
+
+| Option | Result |
+|---|---|
+| Keep the connection in systemd's descriptor store | Rejected on paper. Every call would block until the next start, also that start's own `mkdir` and `statfs` of the mount point, and the new node would need a second implementation of the takeover. A stop of the unit empties the store |
+| A transient scope for the watchdog | Rejected on paper. It needs D-Bus, which an early mount lacks |
+| **Move the watchdog to a cgroup beside systemd's** | Chosen, for the shipped unit only. It is one `mkdir` and one write. The unit's resource limits no longer cover the watchdog |
+
+A kill of both by their ids, or with their container, remains.
 
 One more gap was read in `fuse_dev_do_read`, and never seen: if `SIGKILL` arrives during the copy of a request into a page that is not resident, the kernel ends that request with `EIO` itself. The descriptor's next write or truncation then marks the file.
 

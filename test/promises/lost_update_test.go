@@ -94,3 +94,41 @@ func TestFailedDescriptorGetsNoSizeWithoutItsLostWrites(t *testing.T) {
 	testfs.WaitForService(t, cluster.GetMount(0))
 	require.Contains(t, []string{ioErrorText, "8"}, request(""))
 }
+
+// PostgreSQL survives the node's crash if only a tablespace is on the volume.
+func TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	for name, testCase := range map[string]struct {
+		endNode         func(*testing.T, *harness.Cluster, *harness.Process)
+		expectedReplies []string
+	}{
+		"crash": {func(_ *testing.T, _ *harness.Cluster, node *harness.Process) { node.Kill() }, []string{ioErrorText, "new"}},
+		"crash with the watchdog": {func(t *testing.T, _ *harness.Cluster, node *harness.Process) {
+			node.Pause()
+			require.NoError(t, syscall.Kill(findWatchdog(t, node), syscall.SIGKILL))
+			node.Kill()
+		}, []string{ioErrorText, "new"}},
+		"fence and stop": {func(t *testing.T, cluster *harness.Cluster, node *harness.Process) {
+			node.Pause()
+			cluster.Run("fence", node.Name).RequireSuccess(t)
+			node.Resume()
+			testfs.WaitForService(t, cluster.GetMount(0))
+			node.Terminate()
+		}, []string{ioErrorText, "new"}},
+		"stop": {func(_ *testing.T, _ *harness.Cluster, node *harness.Process) { node.Terminate() }, []string{"new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+			path := cluster.GetMount(0, "table")
+			testfs.WriteFile(t, path, "old")
+			server := startPerlServer(t, forkingServer, path)
+			server("write")
+			testCase.endNode(t, cluster, cluster.GetNode(0))
+			cluster.Up()
+			require.Contains(t, testCase.expectedReplies, server("read"))
+			require.Contains(t, []string{"old", "new"}, startPerlServer(t, forkingServer, path)("read"), "a restarted server")
+		})
+	}
+}

@@ -117,6 +117,7 @@ func (c *child) listInodes() map[uint64]bool {
 
 // takeOver follows the end of the node.
 func (c *child) takeOver(node int) error {
+	forgetLostUpdates := c.state.SaveLostUpdates()
 	c.state.EndValidity()
 	killer := new(lockholder.Killer)
 	killer.Attach(c.state, c, node)
@@ -135,6 +136,7 @@ func (c *child) takeOver(node int) error {
 	tasks.Go(func() {
 		for {
 			err := killHolders(killer, c.state, noteKilledHolders)
+			forgetLostUpdates(killer.IsKilled) // Their programs recover as after a crash.
 			if err == nil || errors.Is(err, lockholder.ErrConnectionEnded) || c.HasEnded() {
 				return
 			}

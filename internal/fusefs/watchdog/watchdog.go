@@ -166,6 +166,10 @@ func (w *Watchdog) startChild(ctx context.Context) (waitForChild func() error, _
 	} else if err := errors.Join(json.NewEncoder(input).Encode(w.volume), readReport(output)); err != nil {
 		return nil, errors.Join(err, input.Close(), command.Wait())
 	}
+	membership, _ := os.ReadFile("/proc/self/cgroup") // A kernel without cgroups has no unit to leave.
+	if err := leaveServiceCgroup(cgroupMountPoint, string(membership), command.Process.Pid); err != nil {
+		slog.Warn("cannot move the watchdog out of the unit's cgroup, so a kill of the unit ends it too", "error", err)
+	}
 	return func() error {
 		if readReport(output) != nil {
 			return command.Wait()

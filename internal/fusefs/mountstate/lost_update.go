@@ -1,0 +1,117 @@
+package mountstate
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// A program outlasts the node that has lost its writes, so each LostUpdate is the name of an empty file, which the next nodes of its
+// volume on this machine read. It ends with the program or the boot.
+
+const (
+	lostUpdatePrefix = "leasefs-lost-update-"
+	// lostUpdateFormat has the volume, the inode, the two fields of the root, and the process.
+	lostUpdateFormat = lostUpdatePrefix + "%32s-%d-%d-%d-%d"
+)
+
+// LostUpdate is a loss of writes through a descriptor.
+type LostUpdate struct {
+	Root procinfo.ForkRoot
+	// Process has that descriptor, which reports the loss to it.
+	Process uint32
+}
+
+// IdentifyLostUpdate reports false if thread has exited.
+func IdentifyLostUpdate(proc *procinfo.Reader, thread uint32) (update LostUpdate, isKnown bool) {
+	update.Process = proc.ReadProcessID(thread)
+	update.Root = proc.ReadForkRoot(update.Process)
+	return update, update.Root.Process != 0
+}
+
+func formatVolume(volume uuid.UUID) string { return fmt.Sprintf("%x", volume[:]) }
+
+func (u LostUpdate) getPath(volume uuid.UUID, inode uint64) string {
+	return filepath.Join(directory, fmt.Sprintf(lostUpdateFormat, formatVolume(volume), inode, u.Root.Process, u.Root.StartTick, u.Process))
+}
+
+// Save logs a failure, after which only the calling process knows u.
+func (u LostUpdate) Save(volume uuid.UUID, inode uint64) {
+	if err := unix.Mknod(u.getPath(volume, inode), unix.S_IFREG|0o600, 0); err != nil && !os.IsExist(err) {
+		slog.Error("cannot record a lost update for the next mount", "inode", inode, "pid", u.Process, "error", err)
+	}
+}
+
+// Remove undoes Save.
+func (u LostUpdate) Remove(volume uuid.UUID, inode uint64) {
+	_ = os.Remove(u.getPath(volume, inode)) // LoadLostUpdates removes it once its program has exited.
+}
+
+// LoadLostUpdates returns the saved updates of volume by inode. It removes those of all volumes whose root has exited.
+func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostUpdate {
+	updates := map[uint64][]LostUpdate{}
+	paths, _ := filepath.Glob(filepath.Join(directory, lostUpdatePrefix+"*")) // The pattern is valid.
+	for _, path := range paths {
+		var update LostUpdate
+		var volumeText string
+		var inode uint64
+		var status unix.Stat_t
+		_, err := fmt.Sscanf(filepath.Base(path), lostUpdateFormat, &volumeText, &inode, &update.Root.Process, &update.Root.StartTick, &update.Process)
+		switch {
+		case err != nil || unix.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid(): // Every user can write to the directory.
+		case proc.HasRootExited(update.Root):
+			_ = os.Remove(path) // Another node may have removed it.
+		case volumeText == formatVolume(volume):
+			updates[inode] = append(updates[inode], update)
+		}
+	}
+	return updates
+}
+
+// SaveLostUpdates follows the end of the node, and precedes EndValidity. Unless the node has stopped, which publishes its buffers,
+// it saves an update for each unfinished handle whose mark allows reads through O_RDWR. forget removes those of some openers.
+func (s *State) SaveLostUpdates() (forget func(isSelected func(thread uint32) bool)) {
+	type savedUpdate struct {
+		LostUpdate
+		file File
+	}
+	var saved []savedUpdate
+	for _, file := range s.ListFiles() {
+		if kind := file.Exposure.Close; kind == meta.Finished || kind == meta.Output || s.GetValidUntil() == endedValidity {
+			continue
+		} else if update, isKnown := IdentifyLostUpdate(procinfo.Host, file.Opener); isKnown {
+			update.Save(s.shared.volume, file.Inode)
+			saved = append(saved, savedUpdate{update, file})
+		}
+	}
+	return func(isSelected func(uint32) bool) {
+		for _, update := range saved {
+			if isSelected(update.file.Opener) {
+				update.Remove(s.shared.volume, update.file.Inode)
+			}
+		}
+	}
+}
+
+// SaveOrphanedUpdates is SaveLostUpdates for each state of any volume whose watchdog has died with its node. It precedes ListOthers,
+// which removes those states and reports the same errors.
+func SaveOrphanedUpdates() {
+	paths, _ := filepath.Glob(filepath.Join(directory, commonPrefix+"*")) // The pattern is valid.
+	for _, path := range paths {
+		state, _ := openState(path)
+		if state == nil {
+			continue
+		} else if state.GetValidUntil() != endedValidity && state.IsOrphaned() && state.TryReclaim() {
+			state.SaveLostUpdates()
+			state.EndValidity() // Other threads can have the ids of the openers by the next call.
+		}
+		_ = state.unmap() // Its failure does not undo the result.
+	}
+}

@@ -89,8 +89,10 @@ func newAgentProgram(config Config) (*agentProgram, error) {
 		}
 		fmt.Fprintf(&options, "%s=%s\n", name, value)
 	}
+	isProven := new(atomic.Bool)
+	isProven.Store(config.IsAgentProven)
 	return &agentProgram{
-		path: path, options: options.String(), timeout: cmp.Or(config.AgentTimeout, DefaultAgentTimeout), isAddressingProven: new(atomic.Bool),
+		path: path, options: options.String(), timeout: cmp.Or(config.AgentTimeout, DefaultAgentTimeout), isAddressingProven: isProven,
 		slots: make(slotSet, agentSlotsPerCPU*runtime.NumCPU()),
 	}, nil
 }

@@ -41,6 +41,8 @@ type Config struct {
 	AgentOptions map[string]string
 	// AgentTimeout limits one such invocation. Zero selects DefaultAgentTimeout.
 	AgentTimeout time.Duration
+	// IsAgentProven means that this process has passed CheckAgent or an Attach with these settings, which saves four calls of Agent.
+	IsAgentProven bool
 	// SkipLogicalUnitReset omits the reset that follows each preemption on a SCSI disk, so that a
 	// fence does not abort the commands of other nodes. It is off by default because Linux LIO, on
 	// which many appliances are built, leaves a preempted host's writes in flight. Set it only for a

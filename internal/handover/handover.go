@@ -56,9 +56,10 @@ type Message struct {
 	Stage           Stage
 	// Failure, unless it is "", ends the handover.
 	Failure string
-	// Volume and Version come with Prepared.
-	Volume  uuid.UUID
-	Version string
+	// Volume, Version and AgentCheckTime come with Prepared. The join calls the fence agent less often than that check.
+	Volume         uuid.UUID
+	Version        string
+	AgentCheckTime time.Duration
 	// Offer comes with Offered.
 	Offer *Offer
 	// HasRaisedSizes comes with Committed.

@@ -25,6 +25,10 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 	if !isChecker {
 		return nil
 	}
+	// A predecessor has passed this check with the same options, and a slow agent would stall its mount.
+	if slices.ContainsFunc(members, func(member Member) bool { return member.Incarnation == config.Predecessor && member.IsRetired }) {
+		return nil
+	}
 	var failures []error
 	for _, member := range members {
 		if !member.IsAlive || member.Incarnation == config.Predecessor || len(failures) == livePeerFailureLimit {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/handover"
@@ -77,7 +76,7 @@ func (r *reloader) reportFailure(cause error) {
 // handOver returns the mount that this process serves afterwards. That is nil after a success, or with an error.
 func (e *environment) handOver(ctx context.Context, current *mount) (*mount, error) {
 	slog.Info("reloading", "mount", e.config.MountPoint, "program", e.config.Program)
-	successor, err := e.startSuccessor(ctx, current)
+	successor, prepared, err := e.startSuccessor(ctx, current)
 	if err != nil {
 		e.reloader.reportFailure(err)
 		return current, nil
@@ -86,7 +85,7 @@ func (e *environment) handOver(ctx context.Context, current *mount) (*mount, err
 	e.heapLimit.setSuspended(true)
 	defer e.heapLimit.setSuspended(false)
 	offer := &handover.Offer{Predecessor: current.fs.GetIncarnation(), MountOptions: e.config.MountOptions, State: current.server.Export()}
-	joinContext, cancel := context.WithTimeout(ctx, successorJoinTimeout)
+	joinContext, cancel := context.WithTimeout(ctx, successorJoinTimeout+prepared.AgentCheckTime)
 	defer cancel()
 	leave, err := current.fs.Retire(joinContext)
 	if err == nil && e.device.IsRemote() {
@@ -148,21 +147,21 @@ func offerMount(ctx context.Context, successor *handover.Successor, offer *hando
 }
 
 // startSuccessor returns once the new process is prepared and current is suspended. After an error, neither is.
-func (e *environment) startSuccessor(ctx context.Context, current *mount) (*handover.Successor, error) {
+func (e *environment) startSuccessor(ctx context.Context, current *mount) (_ *handover.Successor, prepared handover.Message, _ error) {
 	if os.Getpid() == 1 {
-		return nil, errors.New("the node is PID 1, whose exit would end the new process; restart it instead")
+		return nil, prepared, errors.New("the node is PID 1, whose exit would end the new process; restart it instead")
 	}
 	descriptors, err := current.server.DuplicateDescriptors()
 	if err != nil {
-		return nil, err
+		return nil, prepared, err
 	}
 	successor, err := handover.StartSuccessor(e.config.Program, descriptors)
 	if err != nil {
-		return nil, fmt.Errorf("start %q: %w", e.config.Program, err)
+		return nil, prepared, fmt.Errorf("start %q: %w", e.config.Program, err)
 	}
-	prepareContext, cancel := context.WithTimeout(ctx, prepareTimeout)
+	prepareContext, cancel := context.WithTimeout(ctx, prepareTimeout+e.config.Fence.GetAgentTimeLimit())
 	defer cancel()
-	prepared, err := successor.Receive(prepareContext, handover.Prepared)
+	prepared, err = successor.Receive(prepareContext, handover.Prepared)
 	if err != nil {
 		err = fmt.Errorf("start %q: %w", e.config.Program, err)
 	} else if prepared.Volume != e.volume.UUID {
@@ -174,9 +173,9 @@ func (e *environment) startSuccessor(ctx context.Context, current *mount) (*hand
 	}
 	if err != nil {
 		successor.Kill()
-		return nil, errors.Join(err, successor.Close())
+		return nil, prepared, errors.Join(err, successor.Close())
 	}
-	return successor, nil
+	return successor, prepared, nil
 }
 
 func leaveAfterHandover(leave func(context.Context) error) error {
@@ -188,6 +187,7 @@ func leaveAfterHandover(leave func(context.Context) error) error {
 // resumeAfterFailure makes this process its own successor. Calls wait meanwhile, as for a rejoin. If that takes long, the
 // retired incarnation becomes silent, so that other nodes can take over what they need.
 func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, offer *handover.Offer, leave func(context.Context) error, cause error) (*mount, error) {
+	e.config.Fence.IsAgentProven = true // This process has attached before.
 	slog.Warn("the new process has failed; joining the volume again", "error", cause)
 	defer time.AfterFunc(successorJoinTimeout, retired.fs.StopRenewals).Stop()
 	// The first attempt outlasts ctx, because only a mount that serves can stop cleanly.
@@ -220,9 +220,15 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predecessor) (*mount, error) {
 	e.reloader.setStatus(ReloadRunning)
 	hook.Pause(hook.BeforeSuccessorChecks)
-	if err := e.prepareTakeover(ctx); err != nil {
+	start := time.Now()
+	if err := e.config.Fence.CheckAgent(ctx); err != nil {
 		return nil, err
-	} else if err := predecessor.Send(ctx, handover.Message{Stage: handover.Prepared, Volume: e.volume.UUID, Version: e.config.Version}); err != nil {
+	}
+	prepared := handover.Message{Stage: handover.Prepared, Version: e.config.Version, AgentCheckTime: time.Since(start)}
+	err := e.prepareTakeover(ctx)
+	if prepared.Volume = e.volume.UUID; err != nil {
+		return nil, err
+	} else if err := predecessor.Send(ctx, prepared); err != nil {
 		return nil, err
 	}
 	e.heapLimit.setSuspended(true)
@@ -268,7 +274,7 @@ func (e *environment) takeOver(ctx context.Context, predecessor *handover.Predec
 	return next, nil
 }
 
-// prepareTakeover checks what a join and an import need. After its retirement, the old process needs the same to continue.
+// prepareTakeover checks what a join and an import need besides the fence agent. After its retirement, the old process needs the same to continue.
 func (e *environment) prepareTakeover(ctx context.Context) (err error) {
 	if e.device != nil {
 		if err = e.loadVolume(ctx); err == nil {
@@ -280,12 +286,12 @@ func (e *environment) prepareTakeover(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(mountstate.CheckSpace(), fence.CheckAgent(ctx, e.config.Fence), membership.CheckStoreAcceptsJoin(ctx, e.client))
+	return errors.Join(mountstate.CheckSpace(), membership.CheckStoreAcceptsJoin(ctx, e.client))
 }
 
 // importMount takes ownership of descriptors.
 func (e *environment) importMount(ctx context.Context, offer *handover.Offer, descriptors transport.Descriptors) (*mount, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout+e.config.Fence.GetAgentTimeLimit())
 	defer cancel()
 	var m *mount
 	// Without memory for the import, each attempt would join and leave.

@@ -157,3 +157,19 @@ func TestReloadThatCannotJoinBlocksNoOtherNodeAndEndsWithItsMount(t *testing.T) 
 	r.old.WaitForExit()
 	knownbug.ExpectViolation(t, "E540", "has not returned", violation)
 }
+
+// An agent can take seconds for each call.
+func TestReloadCallsTheAgentOnlyTwiceWhileCallsWait(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	v.startNode("b")
+	r := v.startPausedReload(hook.BeforeSuccessorJoin, func(string) {})
+	require.NoError(t, os.Rename(v.agentPath, v.agentPath+".real"))
+	writeScript(t, v.agentPath, fmt.Sprintf(`tee -a %q | %q`, v.agentPath+".calls", v.agentPath+".real"))
+	r.unblock()
+	r.command.WaitForExit()
+	require.Contains(t, r.command.ReadLog(), "serving: ")
+	calls, err := os.ReadFile(v.agentPath + ".calls")
+	require.NoError(t, err)
+	require.Equal(t, 2, strings.Count(string(calls), "action="), "%s", calls)
+}

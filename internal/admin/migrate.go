@@ -90,6 +90,7 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 	}
 	offline.Volume = copied
 	offline.Volume.MigrationRole = meta.MigrationSource
+	offline.Volume.MovedTo = &meta.StoreLocation{Endpoints: target.GetConfig().Endpoints, Volume: target.GetConfig().Volume}
 	var operation kv.Operation
 	operation.RequireNoneNewer(meta.ClassMarkRequest.GetSpan(), startRevision) // The mount of a stopped node disregards the offline lock.
 	return copied, targetRevision, offline.CommitVolume(ctx, &operation)

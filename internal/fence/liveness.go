@@ -50,6 +50,12 @@ func (m *fileMethod) InspectLiveness(victim Identity) Liveness {
 	return Liveness{MayRejoin: !isHiddenByExit(err)}
 }
 
+// HasLocalProcessExited reports true only for a Writer of MethodFile whose process has exited. It needs no disk.
+func HasLocalProcessExited(victim Identity) bool {
+	process, err := identifyProcess()
+	return err == nil && !(&fileMethod{local: fileTarget{Process: process}}).InspectLiveness(victim).MayRejoin
+}
+
 // getMarkerName names the empty memfd that a process keeps open for as long as its fileMethod.
 func getMarkerName(processToken int64) string {
 	return fmt.Sprintf("leasefs-process-%016x", processToken)

@@ -69,6 +69,7 @@ type Backend interface {
 
 // Client accesses the keys of one volume. It is safe for concurrent use.
 type Client struct {
+	config       Config
 	backend      Backend
 	prefix       string
 	lifetime     context.Context
@@ -93,8 +94,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewClient(backend, config.Volume), nil
+	client := NewClient(backend, config.Volume)
+	client.config = config
+	return client, nil
 }
+
+// GetConfig returns the argument of Connect.
+func (c *Client) GetConfig() Config { return c.config }
 
 // NewClient returns a client for the named volume in backend.
 func NewClient(backend Backend, volume string) *Client {

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -35,6 +34,13 @@ func Decode(key string) Request {
 	return Request{Inode: meta.GetKeyNumber(key, 0), Writer: meta.GetKeyNumber(key, 1), Kind: meta.WriterKind(kind)}
 }
 
+// MovedError means that the request belongs in another store.
+type MovedError struct{ meta.StoreLocation }
+
+func (e *MovedError) Error() string {
+	return fmt.Sprintf("'leasefs migrate' has moved the volume to %q at %q", e.Volume, e.Endpoints)
+}
+
 // Store commits r, unless the store no longer has volume.
 func Store(ctx context.Context, client *kv.Client, volume uuid.UUID, r Request) error {
 	for {
@@ -43,7 +49,12 @@ func Store(ctx context.Context, client *kv.Client, volume uuid.UUID, r Request) 
 			return err
 		}
 		current, err := meta.DecodeVolume(pair)
-		if err != nil || current.UUID != volume {
+		switch {
+		case errors.Is(err, meta.ErrRetired) && current.DiskUUID == volume && current.MovedTo != nil:
+			return &MovedError{*current.MovedTo}
+		case current.MigrationRole == meta.MigrationTarget && current.DiskUUID == volume:
+			return errors.New("'leasefs migrate' has not finished its copy in this store")
+		case err != nil || current.UUID != volume:
 			return err
 		}
 		var operation kv.Operation
@@ -57,15 +68,13 @@ func Store(ctx context.Context, client *kv.Client, volume uuid.UUID, r Request) 
 	}
 }
 
-// WaitUntilEffective follows Store. It returns once the inode has the mark, or the volume has no member but r.Writer.
-func WaitUntilEffective(ctx context.Context, client *kv.Client, r Request) error {
-	isOtherMember := func(member kv.Pair) bool { return meta.GetKeyNumber(member.Key, 0) != r.Writer }
+// WaitUntilEffective follows Store. It returns once the inode has the mark, or checkVacant has reported that only a join can lead to a call.
+func WaitUntilEffective(ctx context.Context, client *kv.Client, r Request, checkVacant func(context.Context) (bool, error)) error {
 	for {
-		snapshot, err := client.ReadAlone(ctx, kv.Get(r.GetKey()), kv.Query{Span: meta.ClassMember.GetSpan(), KeysOnly: true})
-		if err != nil {
+		if pair, err := client.ReadKey(ctx, r.GetKey()); err != nil || !pair.Exists() {
 			return err
-		} else if len(snapshot.Results[0].Pairs) == 0 || !slices.ContainsFunc(snapshot.Results[1].Pairs, isOtherMember) {
-			return nil
+		} else if isVacant, err := checkVacant(ctx); isVacant || err != nil {
+			return err
 		} else if err := wait.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}

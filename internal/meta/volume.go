@@ -66,6 +66,14 @@ type Volume struct {
 	// With a MigrationRole, UUID is a random one that both stores share, and DiskUUID is that of the volume.
 	MigrationRole MigrationRole `json:"migration_role,omitempty"`
 	DiskUUID      uuid.UUID     `json:"disk_uuid,omitzero"`
+	// MovedTo is the target of a MigrationSource, unless release 0.6.0 or an older one has retired it.
+	MovedTo *StoreLocation `json:"moved_to,omitempty"`
+}
+
+// StoreLocation is a volume's name in a key store.
+type StoreLocation struct {
+	Endpoints []string `json:"endpoints"`
+	Volume    string   `json:"volume"`
 }
 
 // CheckComplete fails while an offline command has begun to write the files of the volume, but not finished.

@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer e.client.Close()
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
+	joinContext, cancel := context.WithTimeout(ctx, joinTimeout+config.Fence.GetAgentTimeLimit())
 	defer cancel()
 	if config.Snapshot != "" {
 		record, err := volume.Load(joinContext, e.client, e.device)
@@ -224,7 +224,7 @@ func (e *environment) join(ctx context.Context, predecessor uint64) (_ *mount, e
 	}
 	m, member, store := &mount{server: fusefs.NewServer(), served: make(chan error, 1)}, e.member, e.config.Store
 	member.Predecessor, m.server.Reloader = predecessor, e.reloader
-	m.server.Volume = watchdog.Volume{Endpoints: store.Endpoints, Name: store.Volume, UUID: e.volume.UUID, TLS: e.config.StoreTLS}
+	m.server.Volume = watchdog.Volume{Endpoints: store.Endpoints, Name: store.Volume, UUID: e.volume.UUID, TLS: e.config.StoreTLS, Grace: e.config.FenceGrace}
 	m.fs, err = vfs.Start(ctx, vfs.Config{
 		Membership: member, Volume: e.volume, Disk: chunkio.RestrictReads(e.device, e.volume), Kernel: m.server, MemoryLimit: e.config.MemoryLimit, WallClock: time.Now,
 		ReadCacheBytes: e.config.ReadCacheBytes, OnReadCacheUse: e.heapLimit.setReadCacheBytes,

@@ -88,32 +88,6 @@ func TestCallThatStartsAfterAFenceWaitsForTheRejoin(t *testing.T) {
 	require.Zero(t, result.Errno)
 }
 
-func TestWriteFailsAfterAllNodesAreKilled(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 2)
-	writer := startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "first\n")
-	writer.Require(testfs.Call{Operation: testfs.Fsync})
-	c.GetNode(1).Kill()
-	c.GetNode(0).Kill()
-	writer.Start(newWriteCall("second\n"))
-	violation := checkReturn(writer)
-	if c.Up(); violation != nil {
-		writer.WaitResult()
-	}
-	knownbug.ExpectViolation(t, "E310", symptomHang, violation)
-}
-
-func TestWriteOnAStoppedNodeFailsAfterAMigration(t *testing.T) {
-	t.Parallel()
-	c, target := startCluster(t, 1), harness.StartCluster(t, harness.Options{StoreOnly: true, Replicas: 1})
-	writer := startWriter(t, c.GetMount(0, "log"), os.O_APPEND, "first\n")
-	writer.Require(testfs.Call{Operation: testfs.Fsync})
-	c.GetNode(0).Terminate()
-	c.Run("migrate", "--to-endpoints", strings.Join(target.GetState().Endpoints, ",")).RequireSuccess(t)
-	writer.Start(newWriteCall("second\n"))
-	knownbug.ExpectViolation(t, "E311", symptomHang, checkReturn(writer))
-}
-
 func TestFailedHolePunchFailsNoOtherDescriptor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

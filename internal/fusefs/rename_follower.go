@@ -90,7 +90,7 @@ func (f *renameFollower) followPath(ctx context.Context, ancestors []vfs.Attribu
 // openKnownDirectory returns a path of the dentry that the kernel has of inode, or "" if it has none.
 func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (string, error) {
 	for _, node := range append(f.server.directories.ListAliases(inode), inode) {
-		if !f.server.directories.HasNode(node) || (!f.server.directories.IsReachable(node) && f.isDeniedHandles.Load()) {
+		if !f.server.directories.HasNode(node) {
 			continue
 		}
 		var path string
@@ -99,7 +99,9 @@ func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (
 			path = f.server.proc.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
 			return err
 		})
-		if f.releases = append(f.releases, release); err != nil {
+		if f.releases = append(f.releases, release); errors.Is(err, unix.EPERM) {
+			continue // Only a handle leads to the dentry, and this process may not open one.
+		} else if err != nil {
 			return "", err
 		}
 		return path, nil
@@ -108,17 +110,18 @@ func (f *renameFollower) openKnownDirectory(ctx context.Context, inode uint64) (
 }
 
 // openByOldNames opens the dentry of node by the names that the kernel has, which its lookups confirm, or by its handle if they lead
-// elsewhere. It needs an isolated thread.
+// elsewhere or through a removed directory of which this node has no record. It needs an isolated thread.
 func (o *operations) openByOldNames(root string, node uint64) (int, error) {
-	names, isKnown := o.server.directories.AppendReversedPath(nil, node)
-	if !isKnown || !o.server.directories.IsReachable(node) {
-		return o.openHandleBelow(root, node)
+	if names, isKnown := o.server.directories.AppendReversedPath(nil, node); isKnown && o.server.directories.IsReachable(node) {
+		thread := uint32(unix.Gettid())
+		slices.Reverse(names)
+		o.oldNameWalks.Set(thread, &node)
+		descriptor, err := mountPath{root, names}.openDirectory(func() {})
+		if o.oldNameWalks.Remove(thread, &node); !errors.Is(err, unix.ENOMEM) { // See confirmDentry.
+			return descriptor, err
+		}
 	}
-	thread := uint32(unix.Gettid())
-	o.oldNameWalks.Set(thread, &node)
-	defer o.oldNameWalks.Remove(thread, &node)
-	slices.Reverse(names)
-	return mountPath{root, names}.openDirectory(func() {})
+	return o.openHandleBelow(root, node)
 }
 
 // openHandleBelow is openByNodeID for the mount of root.

@@ -103,6 +103,16 @@ func TestRenameOfADirectoryWithTwoKernelInodesReturns(t *testing.T) {
 // The node follows the missed renames in a random order, in which "next" can replace the dentry of the old parent of "new".
 func TestPathsFollowRenamesOutOfAReplacedParentDuringAFence(t *testing.T) {
 	t.Parallel()
+	requirePathsFollowRenamesDuringAFence(t, 0)
+}
+
+// The node has evicted its record of the old parent of "new", so no lookup can confirm the dentry that the kernel still has.
+func TestPathsFollowRenamesOutOfAnIdleRemovedParentDuringAFence(t *testing.T) {
+	t.Parallel()
+	requirePathsFollowRenamesDuringAFence(t, 8*time.Second)
+}
+
+func requirePathsFollowRenamesDuringAFence(t *testing.T, idleTime time.Duration) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	const treeCount = 16
 	readersByExpectedPath := map[string]func() string{}
@@ -112,6 +122,7 @@ func TestPathsFollowRenamesOutOfAReplacedParentDuringAFence(t *testing.T) {
 			readersByExpectedPath[tree+newPath] = openDentry(t, testfs.MakeDirectory(t, tree+oldPath))
 		}
 	}
+	time.Sleep(idleTime)
 	cluster.GetNode(1).Pause()
 	var err error
 	for index := range treeCount {

@@ -66,6 +66,7 @@ type callControl struct {
 	proc *procinfo.Reader
 	// watchdog is nil in tests.
 	watchdog *watchdog.Watchdog
+	repairs  *dentryRepairs
 	thread   uint32
 	inode    uint64
 	// isLookup means that thread cannot leave its call before the reply, because the kernel sends no asynchronous LOOKUP.
@@ -84,7 +85,7 @@ type callControl struct {
 func (o *operations) newCallControl(ctx context.Context, header *fuse.InHeader) *callControl {
 	isPending := func() bool { return ctx.Err() == nil && !o.server.device.HasEnded() }
 	return &callControl{
-		fs: o.fs, proc: o.server.proc, watchdog: o.server.watchdog, thread: header.Pid, inode: header.NodeId,
+		fs: o.fs, proc: o.server.proc, watchdog: o.server.watchdog, repairs: &o.dentryRepairs, thread: header.Pid, inode: header.NodeId,
 		isLookup: header.Opcode == transport.OpLookup, isRequestPending: isPending,
 	}
 }
@@ -159,7 +160,11 @@ func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) call
 	if c.onStop != nil {
 		go c.onStop()
 	}
-	for _, outcome := range <-c.outcomes {
+	outcomes := <-c.outcomes
+	if c.restarts { // The restarted call can return without reaching a dentry that the reply has unhashed.
+		outcomes = append(outcomes, c.repairs.listOutcomes(c.thread)...)
+	}
+	for _, outcome := range outcomes {
 		if err := c.waitForOutcome(ctx, outcome); c.restarts && errors.Is(err, errInterrupted) {
 			return calltrace.Interrupt
 		} else if err != nil {

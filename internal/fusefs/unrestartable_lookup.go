@@ -69,6 +69,18 @@ func (d *dentryRepairs) waitForDirectory(ctx context.Context, directory uint64) 
 	return nil
 }
 
+// listOutcomes returns a channel for each running repair of the dentries that a reply to thread has unhashed. It gets nil at the end.
+func (d *dentryRepairs) listOutcomes(thread uint32) (outcomes []<-chan error) {
+	for _, repair := range d.list() {
+		if repair.thread == thread && len(repair.directories) > 0 {
+			outcome := make(chan error, 1)
+			outcomes = append(outcomes, outcome)
+			go func() { outcome <- waitForChannel(context.Background(), repair.finished) }()
+		}
+	}
+	return outcomes
+}
+
 // repairAfterLookup precedes the reply to a LOOKUP of thread.
 func (o *operations) repairAfterLookup(ctx context.Context, thread uint32, directories []uint64, blocksThread bool) {
 	inspect := o.server.proc.WatchCall(ctx, thread, "fuse_")

@@ -138,9 +138,19 @@ func TestStalledMoveOfADentryBlocksNoOtherRename(t *testing.T) {
 
 // The retry gives its target a private node id, and another node then removes its source.
 func TestFailedRetryOfARenameKeepsThePathOfItsTarget(t *testing.T) {
-	if runInOwnProcess(t) {
-		return
+	if !runInOwnProcess(t) {
+		requireTargetPathAfterFailedRetry(t, 0)
 	}
+}
+
+// The retry also stalls, so the node restarts the call, which then fails in the lookup of its source.
+func TestRestartedRetryOfARenameKeepsThePathOfItsTarget(t *testing.T) {
+	if !runInOwnProcess(t) {
+		requireTargetPathAfterFailedRetry(t, 2*time.Second)
+	}
+}
+
+func requireTargetPathAfterFailedRetry(t *testing.T, commitDelay time.Duration) {
 	c := startCluster(t, clusterOptions{nodeCount: 3})
 	a, b, target := c.nodes[0], c.nodes[1], newFileName()
 	for _, name := range []string{"source", target} {
@@ -151,6 +161,7 @@ func TestFailedRetryOfARenameKeepsThePathOfItsTarget(t *testing.T) {
 	entries := meta.ClassEntry.Key(testfs.GetStat(t, b.getPath("source")).Ino)
 	removeSource := sync.OnceFunc(func() {
 		assert.NoError(t, errors.Join(unix.Rmdir(b.getPath("source/child")), unix.Rmdir(b.getPath("source"))))
+		time.Sleep(commitDelay)
 	})
 	defer a.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		if deletesName(request, "source") {

@@ -121,6 +121,32 @@ func TestFailedRemovalDelaysLaterOnesBriefly(t *testing.T) {
 	}
 }
 
+// The thread of one removal gets no CPU time under the lock for longer than the stall timeout.
+func TestOneSlowRemovalDoesNotReleaseAllLaterOnes(t *testing.T) {
+	const threadCount = 32
+	runWithRoundTrips(t, func(t *testing.T, node distantNode, roundTrip time.Duration) {
+		d := newLockedDirectory(node, threadCount+1)
+		d.startCommit()
+		hasResumed := make(chan struct{})
+		d.threads.Go(func() {
+			assert.NoError(t, d.runUnderLock(1, "1", vfs.NameRemove, func() {
+				time.Sleep(6*roundTrip + 4*time.Millisecond)
+				close(hasResumed)
+				assert.NoError(t, d.Remove(t.Context(), meta.RootInode, "1", false))
+			}))
+		})
+		synctest.Wait()
+		for thread := uint32(2); thread <= threadCount; thread++ {
+			d.threads.Go(func() { assert.NoError(t, d.removeFile(thread, fmt.Sprint(thread))) })
+		}
+		<-hasResumed
+		start := time.Now()
+		assert.Equal(t, syscall.ENOENT, d.runUnderLock(threadCount+1, "new", vfs.NameCreate, nil))
+		assert.LessOrEqual(t, time.Since(start), 5*roundTrip)
+		d.threads.Wait()
+	})
+}
+
 func TestRemovalThatHoldsTheLockIsNotDelayed(t *testing.T) {
 	runWithRoundTrips(t, func(t *testing.T, node distantNode, _ time.Duration) {
 		d := newLockedDirectory(node, 4)

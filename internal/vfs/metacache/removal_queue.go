@@ -14,8 +14,9 @@ import (
 //
 // This only delays a request, so a wrong hint affects nothing but speed.
 
-// stallCommitCount is the number of commit latencies without a finished removal after which all delayed ones are released. The
-// awaited removal has then failed one of the kernel's checks, or is queued behind renames, which are not delayed.
+// stallCommitCount is the number of usual hold times without a finished removal after which delayed ones are released. The
+// awaited removal has then failed one of the kernel's checks, is queued behind renames, which are not delayed, or only lacks CPU time.
+// So the first such stall releases one, and each further one twice as many.
 const stallCommitCount = 4
 
 // removalQueue is the part of a lookupQueue that delays removals. The mutex of that guards it.
@@ -30,6 +31,8 @@ type removalQueue struct {
 	// stallTimer is armed while delayed is not empty.
 	stallTimer   *time.Timer
 	stallTimeout time.Duration
+	// stallReleaseCount is the number of removals that the last stall has released, or 0 if one has ended since.
+	stallReleaseCount int
 }
 
 // needsDelay reports whether a new hint must wait. The kernel repeats the permission check under the lock, after the lookup.
@@ -41,7 +44,7 @@ func (r *removalQueue) needsDelay(thread uint32, hint NameHint) bool {
 // delayRemoval requires mutex. The caller must then call waitForRelease.
 func (q *lookupQueue) delayRemoval(name *queuedName, timing kv.Timing) {
 	r := &q.removals
-	name.released, r.delayed, r.stallTimeout = make(chan struct{}), append(r.delayed, name), stallCommitCount*timing.CommitLatency+leaseMargin
+	name.released, r.delayed, r.stallTimeout = make(chan struct{}), append(r.delayed, name), stallCommitCount*q.predictHoldTime(NameRemove, timing)+leaseMargin
 	if r.stallTimer == nil {
 		r.stallTimer = time.AfterFunc(r.stallTimeout, q.releaseStalledRemovals)
 	} else if len(r.delayed) == 1 {
@@ -72,10 +75,14 @@ func (q *lookupQueue) releaseRemovals(count int) {
 func (q *lookupQueue) releaseStalledRemovals() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	r := &q.removals
 	for _, name := range q.names {
 		name.isAwaited = false
 	}
-	q.releaseRemovals(len(q.removals.delayed))
+	r.stallReleaseCount = min(max(1, 2*r.stallReleaseCount), len(r.delayed))
+	if q.releaseRemovals(r.stallReleaseCount); len(r.delayed) > 0 {
+		r.stallTimer.Reset(r.stallTimeout)
+	}
 }
 
 // endRemoval requires mutex, and follows each sign that the running removal has ended or failed.
@@ -83,7 +90,7 @@ func (q *lookupQueue) endRemoval() {
 	r := &q.removals
 	if r.running == nil {
 		return
-	} else if r.running, r.isCommitting = nil, false; len(r.delayed) == 0 {
+	} else if r.running, r.isCommitting, r.stallReleaseCount = nil, false, 0; len(r.delayed) == 0 {
 		return
 	}
 	if !slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.isAwaited }) {

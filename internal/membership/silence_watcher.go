@@ -73,10 +73,12 @@ func (w *silenceWatcher) checkWhenDue(ctx context.Context) error {
 	var updates errgroup.Group
 	for index, member := range members {
 		if ages[index] <= maxFreshAge {
-			if member.silence.Exists() { // The member may be unable to commit.
-				updates.Go(func() error { return deleteSilence(ctx, w.Client, member.Incarnation) })
+			if !member.silence.Exists() {
+				continue
+			} else if fence.InspectLiveness(w.Fence, member.FenceIdentity).MayRejoin { // Otherwise an election of etcd has reset the age.
+				updates.Go(func() error { return deleteSilence(ctx, w.Client, member.Incarnation) }) // The member may be unable to commit.
+				continue
 			}
-			continue
 		}
 		peer := cmp.Or(previous[member.Incarnation], &silentPeer{duration: -elapsed})
 		if peer.duration += elapsed; peer.revision != member.silence.ModRevision {

@@ -15,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/history"
+	"github.com/leasefs/leasefs/test/history/check"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -51,7 +52,7 @@ func TestStallOfTheDiskFailsNoCall(t *testing.T) {
 	harness.MountImage(t, directory+"/image", fileSystem)
 	t.Cleanup(func() { harness.RunProgram(t, nil, "umount", "--lazy", fileSystem).RequireSuccess(t) })
 	c := startCluster(t, clusterOptions{nodeCount: 3, diskSize: 256 << 20, diskDirectory: fileSystem})
-	c.checkHistoryWithFault("stall_disk", history.NoNode, func() error {
+	c.checkHistoryWithFault(check.DiskStall, history.NoNode, func() error {
 		harness.RunProgram(t, nil, "/sbin/fsfreeze", "--freeze", fileSystem).RequireSuccess(t)
 		defer func() { harness.RunProgram(t, nil, "/sbin/fsfreeze", "--unfreeze", fileSystem).RequireSuccess(t) }()
 		time.Sleep(40 * time.Second) // This exceeds the deadline of a recall.

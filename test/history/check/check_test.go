@@ -360,6 +360,9 @@ func TestCheckDurations(t *testing.T) {
 	require.Len(t, checkDurations([]operation{call, newFault(history.NoNode, 120, 140)}), 1)
 	require.Len(t, checkDurations([]operation{newFault(1, 90, 120), call, newFault(1, 170, 200)}), 1)
 	require.Len(t, checkDurations([]operation{call, newFault(1, 150, 160)}), 1)
+	stall := newFault(history.NoNode, 120, 150)
+	stall.Action = DiskStall
+	require.Empty(t, checkDurations([]operation{call, stall}))
 }
 
 func TestInterruptedCallMustHaveNoEffect(t *testing.T) {

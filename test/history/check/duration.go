@@ -11,9 +11,14 @@ import (
 // maxWaitWithoutFault exceeds the promised takeover of a dead node's locks, since a call can queue behind many others.
 const maxWaitWithoutFault = 45 * time.Second
 
-// checkDurations reports the first call that stays blocked for maxWaitWithoutFault while no node or quorum has a fault.
+// DiskStall is the Action of a fault that blocks all requests to the disk. It may delay calls, but may cause no error.
+const DiskStall history.Action = "stall_disk"
+
+// checkDurations reports the first call that stays blocked for maxWaitWithoutFault while no node, quorum or disk has a fault.
 func checkDurations(operations []operation) []Violation {
-	faults := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return o.Workload != history.Faults || o.Node == history.NoNode })
+	faults := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool {
+		return o.Workload != history.Faults || (o.Node == history.NoNode && o.Action != DiskStall)
+	})
 	for _, o := range operations {
 		if o.Workload == history.Faults || o.Error == history.NoReturn { // checkErrors judges the latter.
 			continue

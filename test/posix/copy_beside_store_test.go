@@ -14,12 +14,13 @@ import (
 )
 
 func TestCopyFileRangeKeepsAdjacentStores(t *testing.T) {
-	testfs.NewSuite(t, 2).RunWithTimeout("within a page", func(t *testing.T, a, b string) {
+	testfs.NewSuite(t, 2).RunWithRoundTimeout("within a page", func(t *testing.T, a, b string, startRound func()) {
 		const boundary, stored = 200*pageBytes + 1000, "stored"
 		copied := bytes.Repeat([]byte("c"), boundary)
 		testfs.WriteFile(t, a+"/source", copied)
 		source := testfs.OpenFile(t, a+"/source", unix.O_RDONLY)
 		for round := range 20 {
+			startRound()
 			name := fmt.Sprint("/", round)
 			file := testfs.OpenFile(t, a+name, unix.O_CREAT|unix.O_RDWR)
 			require.NoError(t, file.Truncate(int64(boundary+len(stored))))

@@ -202,7 +202,7 @@ func TestAbortedTruncationLeavesTheNextCallAlone(t *testing.T) {
 
 // Two nodes resize a file in turn, and the other one then stores to its last byte. Both also hold the kernel's lock of it in other calls.
 func TestStoresAfterRemoteResizesAreKept(t *testing.T) {
-	testfs.NewSuite(t, 2).RunWithTimeout("beside local calls", func(t *testing.T, a, b string) {
+	testfs.NewSuite(t, 2).RunWithRoundTimeout("beside local calls", func(t *testing.T, a, b string, startRound func()) {
 		const headerBytes, roundCount = 64, 60
 		expected := make([]byte, headerBytes)
 		testfs.WriteFile(t, a+"/f", expected)
@@ -220,6 +220,7 @@ func TestStoresAfterRemoteResizesAreKept(t *testing.T) {
 		}
 		runBesideLoad(t, func() error {
 			return repeatCall(roundCount, func(round int) error {
+				startRound()
 				resizer, size := round%2, len(expected)+100
 				if round%3 == 0 {
 					if err := unix.Ftruncate(int(files[resizer].Fd()), int64(size+pageBytes)); err != nil {

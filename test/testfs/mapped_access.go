@@ -28,6 +28,11 @@ func CopyInKernel(destination, source []byte) error {
 // RunWithTimeout is Run for a case that can deadlock in the kernel. After Timeout it fails the case and kills
 // the nodes, which ends every blocked call.
 func (s *Suite) RunWithTimeout(name string, testCase func(t *testing.T, a, b string)) {
+	s.RunWithRoundTimeout(name, func(t *testing.T, a, b string, _ func()) { testCase(t, a, b) })
+}
+
+// RunWithRoundTimeout is RunWithTimeout for a case with a fixed number of rounds. Each call of startRound restarts the timeout.
+func (s *Suite) RunWithRoundTimeout(name string, testCase func(t *testing.T, a, b string, startRound func())) {
 	s.Run(name, func(t *testing.T, a, b string) {
 		finished := make(chan struct{})
 		timer := time.AfterFunc(Timeout, func() {
@@ -42,6 +47,10 @@ func (s *Suite) RunWithTimeout(name string, testCase func(t *testing.T, a, b str
 				<-finished
 			}
 		}()
-		testCase(t, a, b)
+		testCase(t, a, b, func() {
+			if timer.Stop() {
+				timer.Reset(Timeout)
+			}
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestEmptiedReplicaCatchesUpFromTheLogOnDisk(t *testing.T) {
 	}
 	receiver.process.Kill()
 	require.NoError(t, os.RemoveAll(receiver.directory))
-	for index := range 12 {
+	for index := range 48 { // The transfer of these outlasts the later writes, also on a slow machine.
 		putRandomValue(fmt.Sprint("old", index))
 	}
 	proxy := receiver.proxy
@@ -110,4 +111,40 @@ func TestLogIsReleasedWhileNoReplicaIsDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The leader learns of the end of the transfer before it gets the follower's response to the snapshot.
+func TestLateResponseToASnapshotStartsNoSecondTransfer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, stressEnvironment...)
+	_, followers := cluster.findRoles()
+	receiver, endpoint := followers[0], followers[1]
+	receiver.process.Kill()
+	require.NoError(t, os.RemoveAll(receiver.directory))
+	for index := range 12 {
+		value := make([]byte, 256<<10)
+		rand.Read(value)
+		endpoint.putKey(t, fmt.Sprint("key", index), string(value))
+	}
+	receiver.proxy.configure(func() { receiver.proxy.snapshotDelay = 300 * time.Millisecond })
+	cluster.startReplica(receiver)
+	countPieces := func() (count int) {
+		receiver.proxy.configure(func() { count = receiver.proxy.snapshotPieceCount })
+		return count
+	}
+	harness.WaitUntil(t, "the snapshot's files are being sent", func() bool { return countPieces() > 3 })
+	leader, _ := cluster.findRoles()
+	endpoint.putKey(t, "during", "")
+	time.Sleep(time.Second) // A checkpoint drops the entries before the snapshot.
+	receiver.proxy.appendResponses.Lock()
+	resumeResponses := sync.OnceFunc(receiver.proxy.appendResponses.Unlock)
+	defer resumeResponses()
+	receiver.proxy.configure(func() { receiver.proxy.snapshotDelay = 0 })
+	harness.WaitUntil(t, "the end of the transfer", func() bool { return strings.Contains(leader.process.ReadLog(), "snapshot sent") })
+	time.Sleep(time.Second) // The responses to heartbeats make the leader probe.
+	resumeResponses()
+
+	cluster.waitUntilHealthy()
+	cluster.requireEqualStates()
+	require.Equal(t, 1, strings.Count(leader.process.ReadLog(), "snapshot sent"))
 }

@@ -188,6 +188,22 @@ type peerProxy struct {
 	// snapshotDelay precedes each piece of a snapshot, and snapshotPieceCount counts those.
 	snapshotDelay      time.Duration
 	snapshotPieceCount int
+	// appendResponses, while it is locked, delays the other direction of the connections that carry appends.
+	appendResponses sync.RWMutex
+}
+
+// gatedWriter waits for gate before each write, unless that is nil.
+type gatedWriter struct {
+	io.Writer
+	gate atomic.Pointer[sync.RWMutex]
+}
+
+func (w *gatedWriter) Write(data []byte) (int, error) {
+	if gate := w.gate.Load(); gate != nil {
+		gate.RLock()
+		defer gate.RUnlock()
+	}
+	return w.Writer.Write(data)
 }
 
 func startPeerProxy(t *testing.T, target string) *peerProxy {
@@ -210,15 +226,18 @@ func (proxy *peerProxy) forwardConnection(source net.Conn, target string) {
 		return
 	}
 	defer destination.Close()
+	responses := &gatedWriter{Writer: source}
 	go func() {
-		_, _ = io.Copy(source, destination)
+		_, _ = io.Copy(responses, destination)
 		_ = source.Close()
 	}()
 	buffer, hello, total := make([]byte, 32<<10), "", 0
 	for {
 		length, err := source.Read(buffer)
 		if total += length; hello == "" {
-			hello = string(buffer[:min(length, 300)])
+			if hello = string(buffer[:min(length, 300)]); strings.Contains(hello, `"Purpose":"log"`) {
+				responses.gate.Store(&proxy.appendResponses)
+			}
 		}
 		proxy.mutex.Lock()
 		isBlocked := proxy.blockedName == "*" || strings.Contains(hello, fmt.Sprintf(`"Name":%q`, proxy.blockedName))

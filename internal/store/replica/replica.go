@@ -259,7 +259,7 @@ func (replica *Replica) startRaft() error {
 		return err
 	}
 	raw, err := raft.NewRawNode(&raft.Config{
-		ID: replica.id, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: replica.storage, Applied: replica.applied.Index,
+		ID: replica.id, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: raftStorage{replica.storage, replica}, Applied: replica.applied.Index,
 		AsyncStorageWrites: true, MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes,
 		MaxInflightMsgs: 256, MaxInflightBytes: 32 * maxMessageBytes, CheckQuorum: true, PreVote: true,
 		DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: newRaftLogger(),

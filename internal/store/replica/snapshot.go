@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasefs/leasefs/internal/store/catchup"
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
 	"github.com/leasefs/leasefs/internal/store/state"
@@ -35,6 +36,19 @@ type snapshotState struct {
 	sentSnapshotIndex map[uint64]uint64
 	// snapshotStarts has the start of each running transfer, by its receiver.
 	snapshotStarts map[uint64]time.Time
+}
+
+// raftStorage is the log that Raft reads, with a placeholder for the snapshot that startSnapshotTransfer exports.
+type raftStorage struct {
+	*catchup.Storage
+	replica *Replica
+}
+
+// Snapshot requires the replica's mutex. If the end of a transfer precedes the follower's response, Raft probes at the index of the
+// result. The log after that index is retained, whereas an older one would start another transfer.
+func (storage raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	applied := storage.replica.applied
+	return buildSnapshot(state.Metadata{Index: applied.Index, Term: applied.Term, Members: storage.replica.members}), nil
 }
 
 // getSnapshotAge returns the duration of the longest running transfer, or 0. The caller holds mutex.
@@ -85,7 +99,7 @@ func (replica *Replica) startSnapshotTransfer(message *raftpb.Message, address s
 		replica.sentSnapshotIndex, replica.snapshotStarts = map[uint64]uint64{}, map[uint64]time.Time{}
 	}
 	start := time.Now()
-	replica.sentSnapshotIndex[hello.To], replica.snapshotStarts[hello.To] = replica.applied.Index, start
+	replica.sentSnapshotIndex[hello.To], replica.snapshotStarts[hello.To] = getSnapshotID(message.Snapshot).Index, start
 	replica.workers.Go(func() {
 		outcome := raft.SnapshotFinish
 		if err := replica.sendSnapshot(message, address, hello); err != nil {

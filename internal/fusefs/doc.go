@@ -35,7 +35,7 @@
 // call in /proc and updates the copy first. Evidence from /proc may select a faster path, or turn an undecidable request into an
 // error. Evidence that can be stale places no data, and missing evidence grants no access.
 //
-// Each node has a watchdog process, which reads the open files, their locks and the node's validity from a shared file in /dev/shm. It
+// Each node has a watchdog process, which reads the open files, their locks and the node's validity from a shared file on a tmpfs. It
 // drops the kernel's pages when that validity lapses. When the node ends, it kills the lock holders, drops the pages, and aborts the
 // FUSE connection.
 //

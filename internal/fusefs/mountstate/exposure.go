@@ -2,7 +2,6 @@ package mountstate
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"github.com/google/uuid"
@@ -46,7 +45,7 @@ func (s *State) SetVolume(volume uuid.UUID) { s.shared.volume = volume }
 
 // VisitOrphans calls visit for each state of volume whose node and watchdog have exited. visit must not retain it.
 func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
-	paths, err := filepath.Glob(filepath.Join(directory, commonPrefix+"*"))
+	paths, err := listPaths()
 	for index := 0; index < len(paths) && err == nil; index++ {
 		var state *State
 		if state, err = openState(paths[index]); state == nil {

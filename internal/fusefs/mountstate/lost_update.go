@@ -39,7 +39,7 @@ func IdentifyLostUpdate(proc *procinfo.Reader, thread uint32) (update LostUpdate
 func formatVolume(volume uuid.UUID) string { return fmt.Sprintf("%x", volume[:]) }
 
 func (u LostUpdate) getPath(volume uuid.UUID, inode uint64) string {
-	return filepath.Join(directory, fmt.Sprintf(lostUpdateFormat, formatVolume(volume), inode, u.Root.Process, u.Root.StartTick, u.Process))
+	return filepath.Join(getDirectory(), fmt.Sprintf(lostUpdateFormat, formatVolume(volume), inode, u.Root.Process, u.Root.StartTick, u.Process))
 }
 
 // Save logs a failure, after which only the calling process knows u.
@@ -57,7 +57,7 @@ func (u LostUpdate) Remove(volume uuid.UUID, inode uint64) {
 // LoadLostUpdates returns the saved updates of volume by inode. It removes those of all volumes whose root has exited.
 func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostUpdate {
 	updates := map[uint64][]LostUpdate{}
-	paths, _ := filepath.Glob(filepath.Join(directory, lostUpdatePrefix+"*")) // The pattern is valid.
+	paths, _ := filepath.Glob(filepath.Join(getDirectory(), lostUpdatePrefix+"*")) // The pattern is valid.
 	for _, path := range paths {
 		var update LostUpdate
 		var volumeText string
@@ -65,7 +65,7 @@ func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostU
 		var status unix.Stat_t
 		_, err := fmt.Sscanf(filepath.Base(path), lostUpdateFormat, &volumeText, &inode, &update.Root.Process, &update.Root.StartTick, &update.Process)
 		switch {
-		case err != nil || unix.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid(): // Every user can write to the directory.
+		case err != nil || unix.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid(): // All users may be able to write to the directory.
 		case proc.HasRootExited(update.Root):
 			_ = os.Remove(path) // Another node may have removed it.
 		case volumeText == formatVolume(volume):
@@ -103,7 +103,7 @@ func (s *State) SaveLostUpdates() (forget func(isSelected func(thread uint32) bo
 // SaveOrphanedUpdates is SaveLostUpdates for each state of any volume whose watchdog has died with its node. It precedes ListOthers,
 // which removes those states and reports the same errors.
 func SaveOrphanedUpdates() {
-	paths, _ := filepath.Glob(filepath.Join(directory, commonPrefix+"*")) // The pattern is valid.
+	paths, _ := listPaths() // The pattern is valid.
 	for _, path := range paths {
 		state, _ := openState(path)
 		if state == nil {

@@ -30,8 +30,6 @@ import (
 )
 
 const (
-	// directory is writable for all users.
-	directory    = "/dev/shm"
 	commonPrefix = "leasefs-mount-"
 
 	endedValidity = -1
@@ -80,11 +78,11 @@ func getNamePrefix(mountPoint string) string {
 // Create returns the empty state of the mount with the st_dev device.
 func Create(mountPoint string, device uint64) (*State, error) {
 	// The file gets its name last, so that ListOthers sees it only complete and locked.
-	descriptor, err := unix.Open(directory, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	descriptor, err := unix.Open(getDirectory(), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("create the state file in %s: %w", directory, err)
+		return nil, fmt.Errorf("create the state file in %s: %w", getDirectory(), err)
 	}
-	path := filepath.Join(directory, getNamePrefix(mountPoint)+rand.Text())
+	path := filepath.Join(getDirectory(), getNamePrefix(mountPoint)+rand.Text())
 	file := os.NewFile(uintptr(descriptor), path)
 	var s *State
 	if err = errors.Join(unix.Flock(descriptor, unix.LOCK_EX), file.Truncate(int64(unsafe.Sizeof(layout{})))); err == nil {
@@ -125,7 +123,7 @@ func (s *State) IsReadOnly() bool { return s.shared.isReadOnly.Load() }
 
 // ListOthers returns the states of the earlier mounts at mountPoint. It removes those of all mount points that are orphaned and have no locks.
 func ListOthers(mountPoint string) (states []*State, _ error) {
-	paths, err := filepath.Glob(filepath.Join(directory, commonPrefix+"*"))
+	paths, err := listPaths()
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +147,7 @@ func ListOthers(mountPoint string) (states []*State, _ error) {
 	return states, nil
 }
 
-// openState returns nil unless path is a state of this user. Only its owner can replace a file in directory.
+// openState returns nil unless path is a state of this user. Only its owner can replace a file in its directory.
 func openState(path string) (*State, error) {
 	isState := func(status fs.FileInfo, err error) bool {
 		return err == nil && status.Mode().IsRegular() && status.Size() == int64(unsafe.Sizeof(layout{})) &&
@@ -222,7 +220,7 @@ func (s *State) allocateSlots(count int64) error {
 	if count > firstOverflowSlot {
 		return fmt.Errorf("the mount has nearly %d open files", firstOverflowSlot)
 	} else if err := unix.Fallocate(int(s.file.Fd()), 0, 0, int64(unsafe.Offsetof(s.shared.slots))+count*slotBytes); err != nil {
-		return fmt.Errorf("allocate memory for %d open files in %s: %w", count, directory, err)
+		return fmt.Errorf("allocate memory for %d open files in %s: %w", count, getDirectory(), err)
 	}
 	s.reservedCount.Store(count)
 	return nil

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
 // CheckSpace returns an error unless there is memory for a copy of this user's largest state, as a reload needs.
 func CheckSpace() error {
-	paths, err := filepath.Glob(filepath.Join(directory, commonPrefix+"*"))
+	paths, err := listPaths()
 	if err != nil {
 		return err
 	}
@@ -23,12 +22,12 @@ func CheckSpace() error {
 			byteCount = max(byteCount, status.Blocks*blockBytes)
 		}
 	}
-	descriptor, err := unix.Open(directory, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	descriptor, err := unix.Open(getDirectory(), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if err == nil {
 		err = errors.Join(unix.Fallocate(descriptor, 0, 0, byteCount), unix.Close(descriptor))
 	}
 	if err != nil {
-		return fmt.Errorf("allocate %d bytes for the state of the mount in %s: %w", byteCount, directory, err)
+		return fmt.Errorf("allocate %d bytes for the state of the mount in %s: %w", byteCount, getDirectory(), err)
 	}
 	return nil
 }

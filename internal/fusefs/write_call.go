@@ -47,6 +47,20 @@ type writeCall struct {
 
 // describeWrite returns the call whose first request is r. It can read the caller's memory.
 func (s *Server) describeWrite(ctx context.Context, file *openFile, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
+	write, err := s.describeWriteOfCall(ctx, file, header, origin, r)
+	// A thread that dumps core still shows the call that its signal has interrupted.
+	if (err != nil || write.length != uint64(r.length)) && s.proc.IsDumpingCore(r.thread) {
+		return describeKernelWrite(r), nil
+	}
+	return write, err
+}
+
+// describeKernelWrite is for a splice, a core dump or a loop device, for which the kernel passes no flags.
+func describeKernelWrite(r transferRequest) writeCall {
+	return writeCall{placement: selectPlacement(r.hasAppendFlag()), length: uint64(r.length)}
+}
+
+func (s *Server) describeWriteOfCall(ctx context.Context, file *openFile, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
 	call := origin.call
 	switch {
 	case origin.isRing:
@@ -55,8 +69,8 @@ func (s *Server) describeWrite(ctx context.Context, file *openFile, header *fuse
 		return s.describeSubmittedWrite(call, r)
 	case call.Number&x32Bit != 0:
 		return writeCall{}, errUnidentifiedTransfer
-	case !call.IsWrite(): // The kernel writes for a splice, a core dump or a loop device, and passes no flags.
-		return writeCall{placement: selectPlacement(r.hasAppendFlag()), length: uint64(r.length)}, nil
+	case !call.IsWrite():
+		return describeKernelWrite(r), nil
 	}
 	write := writeCall{placement: selectPlacement(isAppend(r.hasAppendFlag(), getWriteFlags(call))), length: uint64(r.length)}
 	write.memory = s.locateMemory(call, call.Arguments[1], call.Arguments[2], call.HasVector())

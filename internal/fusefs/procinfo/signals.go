@@ -18,13 +18,25 @@ func (r *Reader) IsKilled(thread uint32) bool {
 
 // IsExitingBySignal reports whether thread has dequeued a fatal signal, and dumps core or has released its memory.
 func (r *Reader) IsExitingBySignal(thread uint32) bool {
-	// The index is that of proc_pid_stat(5), from the first field after the name. signaledFlag is PF_SIGNALED.
-	const flagsIndex, signaledFlag = 9 - 3, 0x400
+	const signaledFlag = 0x400 // PF_SIGNALED
+	return r.hasExitFlag(thread, signaledFlag)
+}
+
+// IsDumpingCore reports whether thread itself writes the core dump of its process.
+func (r *Reader) IsDumpingCore(thread uint32) bool {
+	const dumpFlag = 0x200 // PF_DUMPCORE
+	return r.hasExitFlag(thread, dumpFlag)
+}
+
+// hasExitFlag reports whether thread has the kernel's flag, and its process dumps core or it has released its memory.
+func (r *Reader) hasExitFlag(thread uint32, flag uint64) bool {
+	// The index is that of proc_pid_stat(5), from the first field after the name.
+	const flagsIndex = 9 - 3
 	if dumpsCore, hasMemory := r.readField(thread, "status", "CoreDumping", "%d"); hasMemory && dumpsCore == 0 {
 		return false
 	}
 	flags, _ := strconv.ParseUint(r.readStatField(thread, flagsIndex), 10, 64)
-	return flags&signaledFlag != 0
+	return flags&flag != 0
 }
 
 // HasSignalInExitStatus reports whether the parent of a killed thread's process will see a signal. Since Linux 5.17, the

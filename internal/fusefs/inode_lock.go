@@ -6,14 +6,26 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/childcall"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 )
 
 // lockProbeXattr is in a namespace for which the kernel checks no permission, and which the volume does not store.
 const lockProbeXattr = "system.leasefs"
+
+// isLockProbe reports whether r sets lockProbeXattr, and so changes nothing.
+func isLockProbe(r transport.Request) bool {
+	if r.GetHeader().Opcode != transport.OpSetXattr {
+		return false
+	}
+	e := exchange{request: r}
+	getArguments[fuse.SetXAttrIn](&e)
+	return e.takeName() == lockProbeXattr
+}
 
 // ProbeInodeLock implements vfs.Kernel.
 func (s *Server) ProbeInodeLock(ctx context.Context, thread uint32, inode uint64) {

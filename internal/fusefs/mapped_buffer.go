@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -30,40 +31,72 @@ const (
 	maxStoreAttempts = 100
 	// maxMappedParts is 16 times the pages of a request. Only an io_submit that repeats one range can have more.
 	maxMappedParts = 4096
+	// maxDestinations bounds the memory for such an io_submit.
+	maxDestinations = 16 * maxMappedParts
 )
 
-// emptyList is the time at which a process had no shared mapping of the mounts in the registry.
-type emptyList struct {
-	fillCount uint64
-	expiresAt time.Duration
+// processMappings says whether a process had a shared mapping of the mounts in the registry. A new mapping starts without pages, so
+// the absence of any holds until the next page fill. Their addresses can change without a request, by mremap(2).
+type processMappings struct {
+	// mutex guards the other fields, and is held during a listing, so that one process occupies at most one CPU with those.
+	mutex       sync.Mutex
+	hasMappings bool
+	fillCount   uint64
+	expiresAt   time.Duration
 }
 
-// callerMappings has the processes without such a mapping. A new mapping starts without pages, so they need no list until the next
-// page fill. Any other list can change without a request, by mremap(2).
 type callerMappings struct {
 	// mutex is a leaf.
 	mutex     sync.Mutex
-	byProcess recentMap[uint32, emptyList]
+	byProcess recentMap[uint32, *processMappings]
 }
 
-// listCallerMappings costs two loads while no mount of the machine has writable pages.
-func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
-	c, fillCount := &s.callerMappings, s.registry.CountWritableFills()
-	if fillCount == 0 {
-		return nil
-	}
-	process := s.proc.ReadProcessID(thread)
+func (s *Server) lockProcessMappings(thread uint32) *processMappings {
+	c, process := &s.callerMappings, s.proc.ReadProcessID(thread)
 	c.mutex.Lock()
-	empty, now := c.byProcess.get(process), wait.GetMonotonicTime()
-	if c.mutex.Unlock(); empty.fillCount == fillCount && now < empty.expiresAt {
-		return nil
+	mappings := c.byProcess.get(process)
+	if mappings == nil {
+		if mappings = new(processMappings); process != 0 {
+			c.byProcess.set(process, mappings)
+		}
+	}
+	c.mutex.Unlock()
+	mappings.mutex.Lock()
+	return mappings
+}
+
+// mayHaveCallerMappings costs two loads while no mount of the machine has writable pages.
+func (s *Server) mayHaveCallerMappings(thread uint32) bool {
+	fillCount := s.registry.CountWritableFills()
+	if fillCount == 0 {
+		return false
+	}
+	known := s.lockProcessMappings(thread)
+	defer known.mutex.Unlock()
+	now := wait.GetMonotonicTime()
+	if now < known.expiresAt && (known.hasMappings || known.fillCount == fillCount) {
+		return known.hasMappings
 	}
 	mappings, isKnown := s.proc.ListSharedMappings(thread, s.registry.HasWritablePages)
-	if len(mappings) == 0 && isKnown && process != 0 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.byProcess.set(process, emptyList{fillCount, now + mappingListLifetime})
+	if known.hasMappings, known.fillCount, known.expiresAt = len(mappings) > 0, fillCount, 0; known.hasMappings {
+		known.expiresAt = wait.GetMonotonicTime() + mappingListLifetime // A listing can take longer than that.
+	} else if isKnown {
+		known.expiresAt = now + mappingListLifetime
 	}
+	return known.hasMappings
+}
+
+// listCallerMappings returns the mappings of mayHaveCallerMappings between the lowest and the highest address of buffers.
+func (s *Server) listCallerMappings(thread uint32, buffers []unix.RemoteIovec) []procinfo.Mapping {
+	start, end := uint64(math.MaxUint64), uint64(0)
+	for _, buffer := range buffers {
+		start, end = min(start, uint64(buffer.Base)), max(end, uint64(buffer.Base)+uint64(buffer.Len))
+	}
+	if start >= end {
+		return nil
+	}
+	defer s.lockProcessMappings(thread).mutex.Unlock()
+	mappings, _ := s.proc.ListSharedMappingsIn(thread, start, end, s.registry.HasWritablePages)
 	return mappings
 }
 
@@ -74,27 +107,34 @@ type mappedPart struct {
 }
 
 func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []mappedPart) {
-	mappings := s.listCallerMappings(in.Pid)
-	if len(mappings) == 0 {
+	if !s.mayHaveCallerMappings(in.Pid) {
 		return nil
 	}
 	call, isKnown := s.proc.ReadCall(ctx, in.Pid)
 	if !isKnown {
 		return nil
 	}
+	// The bytes of the reply from each of starts belong in the element of destinations with the same index.
+	var starts []uint64
+	var destinations []unix.RemoteIovec
 	for read := range s.listReads(call, in.NodeId) {
 		offset := read.offset
 		for _, buffer := range read.memory.listBuffers() {
 			// first and end are the offsets in the file that the request has in common with the buffer.
-			first, end := max(offset, in.Offset), min(offset+uint64(buffer.Len), in.Offset+uint64(in.Size))
-			address := uint64(buffer.Base) + first - offset
-			for index := 0; first < end && index < len(mappings) && len(parts) < maxMappedParts; index++ {
-				if low, high := max(address, mappings[index].Start), min(address+end-first, mappings[index].End); low < high {
-					start := first - in.Offset + low - address
-					parts = append(parts, mappedPart{byteRange{start, start + high - low}, low})
-				}
+			if first, end := max(offset, in.Offset), min(offset+uint64(buffer.Len), in.Offset+uint64(in.Size)); first < end && len(starts) < maxDestinations {
+				starts = append(starts, first-in.Offset)
+				destinations = append(destinations, unix.RemoteIovec{Base: buffer.Base + uintptr(first-offset), Len: int(end - first)})
 			}
 			offset += uint64(buffer.Len)
+		}
+	}
+	for _, mapping := range s.listCallerMappings(in.Pid, destinations) {
+		for index := 0; index < len(destinations) && len(parts) < maxMappedParts; index++ {
+			address := uint64(destinations[index].Base)
+			if low, high := max(address, mapping.Start), min(address+uint64(destinations[index].Len), mapping.End); low < high {
+				start := starts[index] + low - address
+				parts = append(parts, mappedPart{byteRange{start, start + high - low}, low})
+			}
 		}
 	}
 	if parts != nil && call.Number != unix.SYS_IO_SUBMIT && !s.isPathOf(s.proc.GetDescriptorPath(in.Pid, call.GetDescriptor()), in.NodeId) {

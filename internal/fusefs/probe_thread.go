@@ -13,12 +13,12 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// probeThreadTimeout is how long a probeThread keeps its descriptors without a task, and an unused one in any case.
-const probeThreadTimeout = 100 * time.Millisecond
+// probeCleanupInterval is how often a probeThread closes the descriptors of files that have lost their writable mappings.
+const probeCleanupInterval = 100 * time.Millisecond
 
 var errUnreachableInode = errors.New("the kernel's inode is not reachable")
 
-// probeThread is runOnProbeDescriptor for frequent tasks. It runs them one at a time, and keeps its descriptors open.
+// probeThread is runOnProbeDescriptor for frequent tasks on mapped files. It runs them one at a time, and keeps its descriptors open.
 // Those are on clones of the mount, so that they do not make it busy. The zero value is idle.
 type probeThread struct {
 	// mutex is a leaf. tasks is nil while there is no thread, and userCount keeps that from ending.
@@ -27,22 +27,35 @@ type probeThread struct {
 	userCount int
 }
 
-type probeTask struct {
-	inode uint64
-	// path, unless it is "", is opened if the thread has no descriptor of inode.
-	path   string
-	run    func(descriptor int) error
-	result chan error
+// probeTask gets the descriptors of its thread, by inode. It can add one if isolationErr is nil.
+type probeTask func(descriptors map[uint64]int, isolationErr error)
+
+// runWithDescriptors returns after task.
+func (p *probeThread) runWithDescriptors(s *Server, task probeTask) {
+	tasks, finished := p.addUser(s), make(chan struct{})
+	defer p.removeUser()
+	tasks <- func(descriptors map[uint64]int, isolationErr error) {
+		defer close(finished)
+		task(descriptors, isolationErr)
+	}
+	<-finished
 }
 
 // run waits for the result of task, even after the end of ctx.
 func (p *probeThread) run(ctx context.Context, s *Server, inode uint64, task func(descriptor int) error) error {
-	tasks := p.addUser()
-	defer p.removeUser()
-	send := func(path string) error {
-		t := probeTask{inode, path, task, make(chan error, 1)}
-		tasks <- t
-		return <-t.result
+	// path, unless it is "", is opened if the thread has no descriptor of inode.
+	send := func(path string) (err error) {
+		p.runWithDescriptors(s, func(descriptors map[uint64]int, isolationErr error) {
+			descriptor, isOpen := descriptors[inode]
+			if err = isolationErr; err == nil && !isOpen {
+				descriptor, err = openForProbe(path, inode)
+			}
+			if err == nil {
+				descriptors[inode] = descriptor
+				err = task(descriptor)
+			}
+		})
+		return err
 	}
 	if err := send(""); !errors.Is(err, errUnreachableInode) {
 		return err
@@ -56,13 +69,13 @@ func (p *probeThread) run(ctx context.Context, s *Server, inode uint64, task fun
 	return send(path)
 }
 
-func (p *probeThread) addUser() chan<- probeTask {
+func (p *probeThread) addUser(s *Server) chan<- probeTask {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.userCount++; p.tasks == nil {
 		tasks := make(chan probeTask)
 		p.tasks = tasks
-		isolation.RunOnDisposableThread(func() { p.serveTasks(tasks) })
+		isolation.RunOnDisposableThread(func() { p.serveTasks(s, tasks) })
 	}
 	return p.tasks
 }
@@ -83,33 +96,22 @@ func (p *probeThread) tryStop() bool {
 }
 
 // serveTasks isolates its thread as runOnIsolatedThread does.
-func (p *probeThread) serveTasks(tasks <-chan probeTask) {
+func (p *probeThread) serveTasks(s *Server, tasks <-chan probeTask) {
 	isolationErr := isolation.DetachDescriptors()
-	ticker := time.NewTicker(probeThreadTimeout)
+	ticker := time.NewTicker(probeCleanupInterval)
 	defer ticker.Stop()
-	// used has the descriptors with a task since the last tick.
-	descriptors, used := map[uint64]int{}, map[uint64]bool{}
-	for {
+	for descriptors := map[uint64]int{}; ; {
 		select {
-		case t := <-tasks:
-			descriptor, isOpen := descriptors[t.inode]
-			err := isolationErr
-			if err == nil && !isOpen {
-				descriptor, err = openForProbe(t.path, t.inode)
-			}
-			if err == nil {
-				descriptors[t.inode], used[t.inode] = descriptor, true
-				err = t.run(descriptor)
-			}
-			t.result <- err
+		case task := <-tasks:
+			task(descriptors, isolationErr)
 		case <-ticker.C:
 			for inode, descriptor := range descriptors {
-				if !used[inode] {
+				if s.stores.files.Get(inode) == nil {
 					_ = unix.Close(descriptor)
 					delete(descriptors, inode)
 				}
 			}
-			if clear(used); len(descriptors) == 0 && p.tryStop() {
+			if len(descriptors) == 0 && p.tryStop() {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
@@ -119,8 +120,8 @@ func describeRead(in *fuse.ReadIn) transferRequest {
 
 // admitRead precedes a program's READ. If that is from io_uring, it returns the transfers for ringProgress.noteReply.
 func (s *Server) admitRead(ctx context.Context, history *transferHistory, r transferRequest) ([]ringTransfer, error) {
-	mappings := s.listCallerMappings(r.thread)
-	if len(mappings) == 0 && s.ringProbe.advancesOffset(r.descriptorFlags) {
+	mayHaveMappings := s.mayHaveCallerMappings(r.thread)
+	if !mayHaveMappings && s.ringProbe.advancesOffset(r.descriptorFlags) {
 		return nil, nil // The answer is the same for any call.
 	}
 	origin, err := s.identifyTransfer(ctx, history, r)
@@ -128,7 +129,7 @@ func (s *Server) admitRead(ctx context.Context, history *transferHistory, r tran
 		return nil, err
 	}
 	entries, senders, err := s.findRingSubmissions(ctx, &history.ring, r)
-	if err == nil && hasBufferInMappings(entries, mappings) {
+	if err == nil && mayHaveMappings && s.hasBufferInMappings(r.thread, entries) {
 		history.ring.noteReply(r, senders, 0)
 		return nil, errUnidentifiedTransfer
 	}
@@ -136,13 +137,15 @@ func (s *Server) admitRead(ctx context.Context, history *transferHistory, r tran
 }
 
 // hasBufferInMappings is true for a read whose data the node would have to store at its address, which a stale entry does not prove.
-func hasBufferInMappings(entries []ringSubmission, mappings []procinfo.Mapping) bool {
-	for _, mapping := range mappings {
-		for _, entry := range entries {
-			for _, buffer := range entry.memory.listBuffers() {
-				if uint64(buffer.Base) < mapping.End && mapping.Start < uint64(buffer.Base)+uint64(buffer.Len) {
-					return true
-				}
+func (s *Server) hasBufferInMappings(thread uint32, entries []ringSubmission) bool {
+	var buffers []unix.RemoteIovec
+	for _, entry := range entries {
+		buffers = append(buffers, entry.memory.listBuffers()...)
+	}
+	for _, mapping := range s.listCallerMappings(thread, buffers) {
+		for _, buffer := range buffers {
+			if uint64(buffer.Base) < mapping.End && mapping.Start < uint64(buffer.Base)+uint64(buffer.Len) {
+				return true
 			}
 		}
 	}

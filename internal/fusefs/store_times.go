@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/storetime"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
-	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -119,16 +119,42 @@ func (s *Server) noteDiscard(inode uint64) (finish func()) {
 
 // noteStoreTimes precedes the handler of each request. It costs one load while the mount has no writable pages.
 func (s *Server) noteStoreTimes(ctx context.Context, r transport.Request) {
-	if !s.registry.IsRegistered() || !isChange(r) {
+	if !s.registry.IsRegistered() || !isChange(r) || isLockProbe(r) {
 		return
 	}
 	header, arrivalTime := r.GetHeader(), wait.GetMonotonicTime()
 	setsOwnTime := header.Opcode == transport.OpWrite || header.Opcode == transport.OpFallocate || isTruncation(r)
-	for _, inode := range s.connectionHold.listInodes() {
-		if header.NodeId != inode || !setsOwnTime {
-			s.checkStoresForRequest(ctx, r, inode, arrivalTime)
-		}
+	inodes := slices.DeleteFunc(s.connectionHold.listInodes(), func(inode uint64) bool { return header.NodeId == inode && setsOwnTime })
+	if len(inodes) > 1 && hasCachestat() && !s.device.CopiesPagesForWriteback { // One task saves two thread switches for each file.
+		s.stores.scanner.runWithDescriptors(s, func(descriptors map[uint64]int, _ error) {
+			inodes = slices.DeleteFunc(inodes, func(inode uint64) bool {
+				descriptor, isOpen := descriptors[inode]
+				return isOpen && s.stores.files.Get(inode).tryCheckQuickly(descriptor, arrivalTime)
+			})
+		})
 	}
+	for _, inode := range inodes {
+		s.checkStoresForRequest(ctx, r, inode, arrivalTime)
+	}
+}
+
+// tryCheckQuickly is checkStores on the scanner's thread. It reports false if f is nil, has many pages or has a running check.
+func (f *mappedFile) tryCheckQuickly(descriptor int, limit time.Duration) bool {
+	if f == nil || !f.checking.TryLock() {
+		return false
+	}
+	defer f.checking.Unlock()
+	if f.checkedAt > limit {
+		return true
+	} else if f.scanTime >= minSlowScanTime {
+		return false
+	}
+	start := wait.GetMonotonicTime()
+	_, err := f.countPages(descriptor)
+	if err == nil {
+		f.checkedAt = start
+	}
+	return err == nil
 }
 
 func (s *Server) checkStoresForRequest(ctx context.Context, r transport.Request, inode uint64, limit time.Duration) {
@@ -253,15 +279,7 @@ func (s *Server) tryWaitForCopies(ctx context.Context, inode uint64) bool {
 	result := make(chan error, 1)
 	go func() {
 		result <- s.stores.copyWaiter.run(context.Background(), s, inode, func(descriptor int) error {
-			var status unix.Statx_t
-			if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
-				return err
-			}
-			var regions []uint64
-			for offset := uint64(0); offset < status.Size; offset += pageset.RegionBytes {
-				regions = append(regions, offset)
-			}
-			return waitForCopies(ctx, descriptor, regions)
+			return waitForCopies(ctx, descriptor, s.operations.fs.GetKernelCopies().ListFilledRegions(inode))
 		})
 	}()
 	for {
@@ -279,13 +297,20 @@ func (s *Server) tryWaitForCopies(ctx context.Context, inode uint64) bool {
 }
 
 func (s *Server) countPages(ctx context.Context, inode uint64, file *mappedFile) (counts unix.Cachestat_t, _ error) {
-	defer file.scanCount.Add(1)
-	err := s.stores.scanner.run(ctx, s, inode, func(descriptor int) error {
-		return file.Scan(func() (storetime.Counts, error) {
-			err := unix.Cachestat(uint(descriptor), new(unix.CachestatRange), &counts, 0)
-			file.scanEnd, file.scanTime = wait.GetMonotonicTime(), time.Duration(counts.Cache+counts.Evicted)*pageScanTime
-			return storetime.Counts{Dirty: counts.Dirty, Writeback: counts.Writeback}, err
-		})
+	err := s.stores.scanner.run(ctx, s, inode, func(descriptor int) (err error) {
+		counts, err = file.countPages(descriptor)
+		return err
+	})
+	return counts, err
+}
+
+// countPages requires f.checking.
+func (f *mappedFile) countPages(descriptor int) (counts unix.Cachestat_t, _ error) {
+	defer f.scanCount.Add(1)
+	err := f.Scan(func() (storetime.Counts, error) {
+		err := unix.Cachestat(uint(descriptor), new(unix.CachestatRange), &counts, 0)
+		f.scanEnd, f.scanTime = wait.GetMonotonicTime(), time.Duration(counts.Cache+counts.Evicted)*pageScanTime
+		return storetime.Counts{Dirty: counts.Dirty, Writeback: counts.Writeback}, err
 	})
 	return counts, err
 }

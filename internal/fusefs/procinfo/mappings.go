@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -54,7 +55,12 @@ func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) 
 // ListSharedMappings returns the MAP_SHARED mappings of files on selected devices in the process of thread. They are unknown for a thread
 // that is exiting.
 func (r *Reader) ListSharedMappings(thread uint32, isSelected func(device uint64) bool) (mappings []Mapping, isKnown bool) {
-	all, isKnown := r.querySharedMappings(thread)
+	return r.ListSharedMappingsIn(thread, 0, math.MaxUint64, isSelected)
+}
+
+// ListSharedMappingsIn is ListSharedMappings for those that overlap the addresses from start to end. From Linux 6.11 on, the others cost nothing.
+func (r *Reader) ListSharedMappingsIn(thread uint32, start, end uint64, isSelected func(device uint64) bool) (mappings []Mapping, isKnown bool) {
+	all, isKnown := r.querySharedMappings(thread, start, end)
 	if !isKnown {
 		hasAddressSpace := false
 		all, isKnown = r.listMappings(thread, func(line string) bool {
@@ -65,7 +71,7 @@ func (r *Reader) ListSharedMappings(thread uint32, isSelected func(device uint64
 		isKnown = isKnown && hasAddressSpace
 	}
 	for _, m := range all {
-		if isSelected(m.device) {
+		if m.Start < end && start < m.End && isSelected(m.device) {
 			mappings = append(mappings, m)
 		}
 	}
@@ -108,7 +114,7 @@ type mappingQuery struct {
 }
 
 // querySharedMappings uses PROCMAP_QUERY of Linux 6.11, which formats no text for the other mappings.
-func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isKnown bool) {
+func (r *Reader) querySharedMappings(thread uint32, start, end uint64) (mappings []Mapping, isKnown bool) {
 	const (
 		request      = 3<<30 | unsafe.Sizeof(mappingQuery{})<<16 | 'f'<<8 | 17
 		flags        = 0x08 | 0x10 | 0x20 // VMA_SHARED, COVERING_OR_NEXT_VMA and FILE_BACKED_VMA
@@ -119,7 +125,7 @@ func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isKnown
 		return nil, false
 	}
 	defer unix.Close(descriptor)
-	for address := uint64(0); len(mappings) < maxMappingCount; {
+	for address := start; address < end && len(mappings) < maxMappingCount; {
 		query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: flags, address: address}
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(&query))); errno != 0 {
 			return mappings, errno == unix.ENOENT

@@ -68,6 +68,16 @@ func (t *Table) WatchCall(number uint64, watch func() kernelcall.Inspector) {
 	n.WatchCall(watch)
 }
 
+// ListFilledRegions is pageset.Set.ListFilledRegions for the kernel's pages of a file. It does not block.
+func (t *Table) ListFilledRegions(number uint64) []uint64 {
+	inode, n := t.acquire(number)
+	defer t.release(inode)
+	if pages := n.pages.Load(); pages != nil {
+		return pages.ListFilledRegions()
+	}
+	return nil
+}
+
 // NoteStores gives a file whose mapping has new stores the present modification time. A writeback sets none itself. It does not block.
 func (t *Table) NoteStores(number uint64) {
 	inode, n := t.acquire(number)

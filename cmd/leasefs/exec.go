@@ -49,7 +49,10 @@ func newExecCommand() *cobra.Command {
 			} else if inheritsIgnoredInterrupt {
 				signal.Ignore(syscall.SIGINT)
 			}
-			return fmt.Errorf("run %q: %w", program, syscall.Exec(program, arguments, environment))
+			if err = syscall.Exec(program, arguments, environment); errors.Is(err, syscall.ENOEXEC) { // As execvp(3) does.
+				err = syscall.Exec("/bin/sh", append([]string{"/bin/sh", "--", program}, arguments[1:]...), environment)
+			}
+			return fmt.Errorf("run %q: %w", program, err)
 		},
 	}
 	command.Flags().SetInterspersed(false)

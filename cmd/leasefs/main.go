@@ -80,6 +80,7 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	requireSingleLineLists(root)
 	return root
 }
 

@@ -30,3 +30,11 @@ func TestCommandIgnoresAConfigurationThatOnlyRootCanRead(t *testing.T) {
 		LEASEFS_CONFIG=private.yaml XDG_CACHE_HOME=$PWD/cache TMPDIR=$PWD/cache setpriv --reuid=65534 --regid=65534 --clear-groups ./leasefs exec true
 		ls cache/leasefs/*.so`, harness.GetBinary(t))
 }
+
+func TestExecStartsScriptsAndSanitizedPrograms(t *testing.T) {
+	testfs.SkipWithoutPrograms(t, "gcc")
+	directory := harness.CreateDirectory(t)
+	testfs.RunScript(t, directory, `echo 'echo "$1"' > script; chmod +x script; echo 'int main(void) { return 0; }' | gcc -fsanitize=address -o sanitized -x c -`)
+	require.Equal(t, "argument\n", harness.Run(t, "exec", "--library-dir", directory, directory+"/script", "argument").Stdout)
+	harness.Run(t, "exec", "--library-dir", directory, directory+"/sanitized").RequireSuccess(t)
+}

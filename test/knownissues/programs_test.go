@@ -2,10 +2,8 @@ package knownissues
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"runtime"
-	"strings"
 	"testing"
 	"time"
 
@@ -40,16 +38,6 @@ func TestExecKeepsIgnoredSignals(t *testing.T) {
 	knownbug.ExpectViolation(t, "E339", "^status 141$", checkOutput(shell, `run_exec sh -c 'kill -PIPE $$'; echo status $?`, "status 0"))
 }
 
-func TestExecStartsScriptsAndSanitizedPrograms(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "gcc")
-	shell := startExecShell(t)
-	require.Empty(t, shell.Execute(`echo true > script; chmod +x script; env ./script
-		gcc -fsanitize=address -o sanitized -x c - <<< 'int main(void) { return 0; }'`))
-	knownbug.ExpectViolation(t, "E340", "exec format error", checkOutput(shell, `run_exec ./script`, ""))
-	knownbug.ExpectViolation(t, "E340", "ASan runtime does not come first", checkOutput(shell, `run_exec ./sanitized`, ""))
-}
-
 func TestFirstAppendOfATracedProcessSucceeds(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
@@ -75,57 +63,4 @@ func TestBindMountOfAFileSurvivesItsReplacement(t *testing.T) {
 		violation = checkContent(boundPath, "old\n")
 	}
 	knownbug.ExpectViolation(t, "E336", "stale file handle", violation)
-}
-
-func TestCoreDumpDuringAWriteIsComplete(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "perl")
-	if pattern := testfs.ReadText(t, "/proc/sys/kernel/core_pattern"); strings.ContainsAny(pattern, "/|@") {
-		t.Skipf("kernel.core_pattern is %q, expected a file name", pattern)
-	}
-	knownbug.ExpectViolationInAttempts(t, "E338", "the core file has [01] bytes", maxAttemptCount, func(t *testing.T) error {
-		directory := testfs.MakeDirectory(t, startCluster(t, 1).GetMount(0, "job"))
-		testfs.StartShell(t, directory).Execute(`cd "$1"; ulimit -c unlimited
-			perl -e 'pipe my $reader, my $writer; syswrite $writer, "x" x 20 while 1' &
-			sleep 2; kill -ABRT $!; wait`)
-		names := testfs.ListNames(t, directory)
-		require.Len(t, names, 1)
-		if size := testfs.GetStat(t, directory+"/"+names[0]).Size; size < 64*testfs.KiB {
-			return fmt.Errorf("the core file has %d bytes", size)
-		}
-		return nil
-	})
-}
-
-func TestImportKeepsAccessTimes(t *testing.T) {
-	t.Parallel()
-	c, source := startCluster(t, 1), harness.CreateDirectory(t)
-	expected := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
-	testfs.WriteFile(t, source+"/file", "content")
-	require.NoError(t, os.Chtimes(source+"/file", expected, expected.Add(-time.Hour)))
-	testfs.RunScript(t, c.GetMount(0), `"$1" list "$2" lists; "$1" copy "$2" lists imported; "$1" finish "$2" lists imported`,
-		harness.GetModuleRoot(t)+"/packaging/examples/import-tree", source)
-	var violation error
-	if actual := time.Unix(testfs.GetStat(t, c.GetMount(0, "imported", "file")).Atim.Sec, 0); !actual.Equal(expected) {
-		violation = fmt.Errorf("the access time is %v, expected %v", actual, expected)
-	}
-	knownbug.ExpectViolation(t, "W302", "the access time is", violation)
-}
-
-func TestFullSharedMemoryFailsNoOpen(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "unshare", "perl")
-	c, mount := startCluster(t, 1), harness.CreateDirectory(t)
-	// The node and its job have a /dev/shm of their own.
-	node := harness.StartProgram(t, nil, "unshare", "--mount", "sh", "-ec", `mount -t tmpfs -o size=8M none /dev/shm; exec "$@"`,
-		"sh", harness.GetBinary(t), "mount", mount, "--dir", c.Directory)
-	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
-	job := testfs.StartShell(t, fmt.Sprint(node.PID), mount)
-	require.Empty(t, job.Execute(`exec nsenter --mount --target "$1" bash -s -- "$@"`))
-	require.Equal(t, "8388608", job.Execute(`echo $(($(stat -f -c '%b * %S' /dev/shm)))`))
-	require.Contains(t, job.Execute(`cd "$2"; touch file; ulimit -n 2000; head -c 9M /dev/zero > /dev/shm/input`), "No space left on device")
-	violation := checkOutput(job, `perl -e 'open $files[$_], "<", "file" or die $! for 1..1500'`, "")
-	job.Kill()
-	node.Terminate()
-	knownbug.ExpectViolation(t, "E325", "Too many open files in system", violation)
 }

@@ -367,6 +367,10 @@ static long run_buffer_call(struct call *call, void *buffer, size_t buffer_bytes
 #define EXPORT(symbol) __asm__(symbol) __attribute__((visibility("default")))
 #define ALIAS(symbol, target) extern __typeof__(preload_##target) alias_##symbol __asm__(#symbol) __attribute__((visibility("default"), alias(#target)))
 
+// AddressSanitizer ends a program if any library precedes its own, which could replace malloc. This one does not.
+const char *get_sanitizer_options(void) EXPORT("__asan_default_options");
+const char *get_sanitizer_options(void) { return "verify_asan_link_order=0"; }
+
 enum { STAT_FLAGS = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMPTY_PATH };
 
 int preload_statx(int, const char *, int, unsigned, struct statx *) EXPORT("statx");

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -67,7 +68,8 @@ func recordLeaveOf(ctx context.Context, client *kv.Client, member meta.Member, l
 	return errors.Join(client.RevokeLease(ctx, member.Lease), client.RevokeLease(ctx, member.JoinLease))
 }
 
-// RenewPredecessor renews the lease of Config.Predecessor, if that is a member.
+// RenewPredecessor renews the lease of Config.Predecessor, if that is a member. It also records that the pins of that incarnation
+// must last as long as this process, instead of the old one.
 func (i *Incarnation) RenewPredecessor(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
 	defer cancel()
@@ -75,7 +77,14 @@ func (i *Incarnation) RenewPredecessor(ctx context.Context) error {
 	if err != nil || len(members) == 0 {
 		return err
 	}
-	return i.Client.RenewLease(ctx, members[0].Lease)
+	if err := i.Client.RenewLease(ctx, members[0].Lease); err != nil || slices.Equal(members[0].SuccessorIdentity, i.Writer.Identity()) {
+		return err
+	}
+	_ = updateMember(ctx, i.Client, i.Predecessor, func(member *meta.Member) bool { // The next renewal tries again.
+		member.SuccessorIdentity = i.Writer.Identity()
+		return true
+	})
+	return nil
 }
 
 // RevokePredecessor records the leave of Config.Predecessor, whose own process may have ended. This node must have taken over all that it held.

@@ -56,7 +56,9 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
 		return err
 	}
-	if err := recordTombstone(ctx, config.Client, member, meta.TombstoneOfFence, fence.InspectLiveness(config.Fence, member.FenceIdentity)); err != nil {
+	liveness := fence.InspectLiveness(config.Fence, member.FenceIdentity)
+	liveness.MayRejoin = fence.InspectLiveness(config.Fence, member.GetServerIdentity()).MayRejoin
+	if err := recordTombstone(ctx, config.Client, member, meta.TombstoneOfFence, liveness); err != nil {
 		return err
 	}
 	log.Info("fenced a member")
@@ -118,8 +120,7 @@ func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Memb
 	if liveness.MayWrite && member.FenceIdentity.HasInitiators() {
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
 	}
-	victim := meta.Retention{Incarnation: id, NodeName: member.NodeName, FenceIdentity: member.FenceIdentity}
-	if err := planRetention(ctx, client, &operation, victim, liveness); err != nil {
+	if err := planRetention(ctx, client, &operation, member, liveness); err != nil {
 		return err
 	}
 	_, err := client.Apply(ctx, &operation)

@@ -21,14 +21,16 @@ import (
 // Horizon. A file that was opened in the last second before a pause has no pin, and the store cannot tell which one
 // that is. So package reclaim pins each orphan that existed at the fence and had a name at the last read horizon. That ends with the pins.
 
-// planRetention adds to the tombstone of victim the records that liveness calls for.
-func planRetention(ctx context.Context, client *kv.Client, operation *kv.Operation, victim meta.Retention, liveness fence.Liveness) error {
+// planRetention adds to the tombstone of member the records that liveness calls for.
+func planRetention(ctx context.Context, client *kv.Client, operation *kv.Operation, member meta.Member, liveness fence.Liveness) error {
+	victim := meta.Retention{Incarnation: member.Incarnation, NodeName: member.NodeName, FenceIdentity: member.FenceIdentity}
 	if liveness.MayWrite {
 		operation.Put(meta.RetainedAreas.GetKey(victim.Incarnation), victim.Encode())
 	}
 	if !liveness.MayRejoin {
 		return nil
 	}
+	victim.FenceIdentity = member.GetServerIdentity()
 	operation.Put(meta.RetainedPins.GetKey(victim.Incarnation), victim.Encode())
 	pair, err := client.ReadKey(ctx, meta.ClassHorizon.Key(victim.Incarnation))
 	if horizon, _ := meta.DecodeNumber(pair.Value); horizon != 0 { // A member that a recovery has added has none.

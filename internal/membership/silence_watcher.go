@@ -75,7 +75,7 @@ func (w *silenceWatcher) checkWhenDue(ctx context.Context) error {
 		if ages[index] <= maxFreshAge {
 			if !member.silence.Exists() {
 				continue
-			} else if fence.InspectLiveness(w.Fence, member.FenceIdentity).MayRejoin { // Otherwise an election of etcd has reset the age.
+			} else if fence.InspectLiveness(w.Fence, member.GetServerIdentity()).MayRejoin { // Otherwise an election of etcd has reset the age.
 				updates.Go(func() error { return deleteSilence(ctx, w.Client, member.Incarnation) }) // The member may be unable to commit.
 				continue
 			}
@@ -111,7 +111,7 @@ func (w *silenceWatcher) advanceSilence(ctx context.Context, member Member, age 
 		} else if _, err = storeSilence(ctx, w.Client, member, meta.ConfirmedSilence); err == nil {
 			slog.Warn("a member is silent; it is fenced once another node needs what it holds", "node", member.NodeName, "incarnation", member.Incarnation, "grace", grace)
 		}
-	case !fence.InspectLiveness(w.Fence, member.FenceIdentity).MayRejoin:
+	case !fence.InspectLiveness(w.Fence, member.GetServerIdentity()).MayRejoin:
 		_, err = w.expireSilentMember(ctx, member.Incarnation, maxFreshAge, "its process has ended")
 		return err
 	}

@@ -72,7 +72,7 @@ func (w *VacancyWatcher) expireAbandonedMembers(ctx context.Context, alive []Mem
 	}
 	w.silence += min(elapsed, maxCheckGap)
 	for index, member := range alive {
-		if min(w.silence, ages[index]) > max(w.Grace, MinGrace) || fence.HasLocalProcessExited(member.FenceIdentity) {
+		if min(w.silence, ages[index]) > max(w.Grace, MinGrace) || fence.HasLocalProcessExited(member.GetServerIdentity()) {
 			slog.Warn("revoking a lease that is not renewed", "node", member.NodeName, "incarnation", member.Incarnation)
 			if err := deleteAliveKey(ctx, w.Client, member.Incarnation); err != nil {
 				return err

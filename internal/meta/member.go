@@ -38,8 +38,18 @@ type Member struct {
 	Predecessor uint64 `json:"predecessor,omitempty"`
 	// IsRetired means that the member has closed its disk access for a successor, which can have the same FenceIdentity.
 	IsRetired bool `json:"retired,omitempty"`
+	// SuccessorIdentity is that of the incarnation that has taken over the mount of this retired one, or nil.
+	SuccessorIdentity fence.Identity `json:"successor_identity,omitempty"`
 	// HasMarker tells that a marker byte precedes the JSON. It is false for a member of an older release.
 	HasMarker bool `json:"-"`
+}
+
+// GetServerIdentity returns the identity of the process that serves the member's mount, and so relies on its pins.
+func (m Member) GetServerIdentity() fence.Identity {
+	if m.SuccessorIdentity != nil {
+		return m.SuccessorIdentity
+	}
+	return m.FenceIdentity
 }
 
 // Encode returns the stored form of the record.

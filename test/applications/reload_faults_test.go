@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -192,4 +194,32 @@ print("stalled" if longest > 19 else "done")`)
 		n.reload()
 	}
 	require.Equal(t, "done", shell.Execute(`touch stop; wait; cat result`))
+}
+
+// Only the pin of the retired incarnation protects the file, and its process has exited.
+func TestUnlinkedFileSurvivesAPausedTakeoverWithoutTheOldProcess(t *testing.T) {
+	t.Parallel()
+	var reader *testfs.Process
+	r := startPausedReload(t, startClusterWithDefaultGrace(t), hook.AfterHandoverAccept, func(local string) {
+		testfs.WriteFile(t, local+"/unlinked", "content")
+		reader = testfs.OpenInProcess(t, local+"/unlinked", unix.O_RDONLY)
+		require.NoError(t, os.Remove(local+"/unlinked"))
+		time.Sleep(3 * time.Second) // The node pins the file.
+	})
+	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: r.cluster.GetState().Endpoints})
+	require.NoError(t, err)
+	defer client.Close()
+	harness.WaitUntil(t, "the new process has renewed the old lease", func() bool {
+		members, err := membership.ListMembers(t.Context(), client)
+		return err == nil && slices.ContainsFunc(members, func(member membership.Member) bool { return member.SuccessorIdentity != nil })
+	})
+	r.Kill()
+	r.successor.Pause()
+	r.unblockSuccessor()
+	testfs.OpenInProcess(t, r.remote+"/lock", unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	time.Sleep(5 * time.Second) // The coordinator sweeps the revoked incarnation.
+	r.successor.Resume()
+	r.command.WaitForExit()
+	harness.WaitUntil(t, "the node joins again", func() bool { return unix.Mkdir(r.local+"/probe", 0o755) == nil })
+	require.Equal(t, "content", string(reader.Require(testfs.Call{Operation: testfs.Read}).Data))
 }

@@ -62,11 +62,14 @@ func (m *Manager) TryRecallAll(ctx context.Context, inode uint64) {
 	ticket.MarkConsumed()
 }
 
-// extendRecalls raises the revision of each recall key of the incarnation.
+// extendRecalls raises the revision of each recall of the incarnation's locks. No other key of that class has a deadline, and a new
+// revision would repeat its notification or broadcast.
 func extendRecalls(ctx context.Context, incarnation *membership.Incarnation) error {
 	for pair, err := range incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassRecall.Key(incarnation.ID))) {
 		if err != nil {
 			return err
+		} else if isWakeUp(pair.Key) || IsNotification(pair.Key) {
+			continue
 		}
 		var operation kv.Operation
 		operation.RequirePresent(pair.Key)

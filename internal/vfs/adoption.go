@@ -122,29 +122,31 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 		}
 	}
 	// Only an entry can wait for another node, so those come last.
-	err = adoptEach(slices.Values(lockedInodes), func(n *inode) error {
+	err = fs.adoptEach(slices.Values(lockedInodes), func(n *inode) error {
 		return lock.AdoptAdvisoryLocks(adopter.Incarnation, n.GetNumber(), listAdvisoryLocks(n))
 	})
 	if err == nil {
-		err = adoptEach(slices.Values(unfinishedInodes), func(n *inode) error { return adoptEntry(ctx, adopter, n) })
+		err = fs.adoptEach(slices.Values(unfinishedInodes), func(n *inode) error { return adoptEntry(ctx, adopter, n) })
 	}
 	if err != nil {
 		adopter.End()
 	}
+	initialStepCount := fs.adoptionStepCount.Load()
 	refreshInSession := func(ctx context.Context, s *session) error {
+		fs.adoptionStepCount.Store(initialStepCount)
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// The refresh can wait for a call on this node, and that for a node that waits for the predecessor.
 		go s.locks.FollowPredecessorNotifications(ctx, s.serveRecall)
 		err := s.applyBroadcastsForPredecessor(ctx)
 		// A later session pins in the background too, but only the predecessor's pins protect older orphans until then.
-		if err := adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }); err != nil {
+		if err := fs.adoptEach(maps.Keys(inodes), func(n *inode) error { return s.pins.PinIfUnpinned(ctx, &n.pin) }); err != nil {
 			if s == adopter {
 				s.End() // The next session pins the open files.
 			}
 			return err
 		}
-		return errors.Join(err, adoptEach(maps.Keys(inodes), func(n *inode) error {
+		return errors.Join(err, fs.adoptEach(maps.Keys(inodes), func(n *inode) error {
 			if !n.subscription.HasReader() {
 				return nil
 			}
@@ -170,11 +172,12 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 }
 
 // adoptEach ignores the errors of inodes that are gone or corrupt.
-func adoptEach(inodes iter.Seq[*inode], adopt func(*inode) error) error {
+func (fs *FileSystem) adoptEach(inodes iter.Seq[*inode], adopt func(*inode) error) error {
 	var group errgroup.Group
 	group.SetLimit(adoptionConcurrency)
 	for n := range inodes {
 		group.Go(func() error {
+			defer fs.adoptionStepCount.Add(1)
 			if err := adopt(n); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
 				return err
 			}

@@ -169,3 +169,29 @@ func TestUnlinkedFilesSurviveAFenceOfTheSuccessorBeforeItsPins(t *testing.T) {
 		}
 	})
 }
+
+type delayedRefreshKernel struct{ cachelessKernel }
+
+func (delayedRefreshKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool {
+	time.Sleep(90 * time.Millisecond)
+	return true
+}
+
+func TestTakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
+		successor, handles := importOpenFiles(t, v, 500, delayedRefreshKernel{})
+		for _, handle := range handles {
+			handle.GetKernelCopy().MarkStale()
+		}
+		start, result := time.Now(), make(chan error, 1)
+		go func() { result <- successor.KeepPredecessor(t.Context(), timeout) }()
+		refreshKernel, err := successor.AdoptHandles(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, refreshKernel(t.Context()))
+		require.Greater(t, time.Since(start), 2*timeout)
+		require.Empty(t, result)
+		require.ErrorContains(t, <-result, "no progress")
+	})
+}

@@ -13,18 +13,24 @@ import (
 // silent while that is paused or cut off.
 
 // KeepPredecessor renews the lease of the retired incarnation, and returns nil at the end of ctx. Other nodes can be waiting for that
-// incarnation, so it fails after timeout. A pause or an outage of the store does not count toward that.
+// incarnation, so it fails after timeout without progress of the adoption. A pause or an outage of the store does not count toward that.
 func (fs *FileSystem) KeepPredecessor(ctx context.Context, timeout time.Duration) error {
 	go fs.releaseRetiredLocks(ctx, fs.config.Membership.Predecessor)
+	var adopter *session
+	var maxStepCount int64
 	for remaining := timeout; remaining > 0; {
-		if s := fs.session.Load(); s.Lifetime.Err() == nil && s.RenewPredecessor(ctx) == nil {
+		s := fs.session.Load()
+		if stepCount := fs.adoptionStepCount.Load(); s != adopter || stepCount > maxStepCount {
+			adopter, maxStepCount, remaining = s, stepCount, timeout
+		}
+		if s.Lifetime.Err() == nil && s.RenewPredecessor(ctx) == nil {
 			remaining -= membership.HeartbeatInterval
 		}
 		if wait.Sleep(ctx, membership.HeartbeatInterval) != nil {
 			return nil
 		}
 	}
-	return fmt.Errorf("the takeover has lasted %s", timeout)
+	return fmt.Errorf("the takeover has made no progress for %s", timeout)
 }
 
 // RevokePredecessor follows the success of the result of AdoptHandles. It returns once the leave of the retired incarnation is recorded, or fs has stopped.

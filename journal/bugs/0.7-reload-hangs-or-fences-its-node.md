@@ -8,7 +8,7 @@
 | After `umount -f`, that process aborted another mount | Its loop never ended, and opened the abort file by device number | The loop ends with the connection. An abort file counts only if the connection outlasts its open |
 | With an agent, the death of the old process or a store outage switched the new one off | Both have one name, and only the old one could record its leave | The member record says `retired`, and its fence switches nothing. The new process records the leave too. The old one revokes a killed successor without a fence |
 | A stopped successor blocked other nodes for 15 s or 2 minutes | The old process renewed a lease for which nobody answered | Before the commit it kills a successor that is stopped for 2 s. After it, only the successor renews that lease |
-| A pause or store outage of 2 minutes during the takeover ended the mount | The limit counted elapsed time | It counts successful renewals |
+| A pause or store outage of 2 minutes during the takeover ended the mount. So did 100,000 open files on a busy host | The limit counted elapsed time | It counts successful renewals since the last adopted file |
 
 Found by reading: the old process's death during a slow takeover let other nodes revoke the locks and pins that were still to be adopted; the successor's attach released those pins;
 and renames that a revocation of the predecessor had completed never reached the kernel.

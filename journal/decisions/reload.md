@@ -16,7 +16,7 @@ The kernel's state belongs to the FUSE connection, and not to the process that s
 | Offered | The old one releases its cache locks, drops the mapped pages, publishes its buffers, defers requests, and retires. It exports the handles, node ids and listings | Continue, then wait | 30 s |
 | Joined | The new one joins as another incarnation, and imports that state | Wait | 15 s, or 2 s if stopped |
 | Committed | The old one dismisses its watchdog | Wait | |
-| Serving | The new one adopts the advisory locks and the entries of unfinished outputs, and updates the kernel's sizes and paths. It renews the old one's lease meanwhile. Then both record that one's leave | Resume | 2 min of renewals, then the new one exits |
+| Serving | The new one adopts the advisory locks and the entries of unfinished outputs, and updates the kernel's sizes and paths. It renews the old one's lease meanwhile. Then both record that one's leave | Resume | 2 min of renewals without progress, then the new one exits |
 
 | Decision | Reason |
 |---|---|

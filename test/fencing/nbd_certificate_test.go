@@ -42,7 +42,7 @@ func TestNBDClientAndServerPresentARenewedCertificate(t *testing.T) {
 	requireClientCertificate("the client's certificate")
 	other := issueCertificate(t)
 	for _, extension := range []string{".key", ".crt"} {
-		content, err := os.ReadFile(strings.TrimSuffix(other, ".crt")+extension)
+		content, err := os.ReadFile(strings.TrimSuffix(other, ".crt") + extension)
 		require.NoError(t, err)
 		testfs.WriteFile(t, strings.TrimSuffix(v.certificatePath, ".crt")+extension, content)
 		requireClientCertificate("the client's certificate after another authority has replaced " + extension)

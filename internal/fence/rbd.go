@@ -140,6 +140,9 @@ func (m *rbdMethod) Attach(ctx context.Context, _ uint64) (_ Writer, err error) 
 		}
 	}()
 	m.unmapUnused()
+	if _, err := m.client.ReadLayout(ctx, m.local.Image); err != nil { // The image may have been renamed.
+		return nil, err
+	}
 	// A write that had timed out could land after its space has been reused.
 	device, address, err := m.openMapping(ctx, "noshare", "osd_request_timeout=0")
 	if err != nil {
@@ -198,7 +201,7 @@ func (m *rbdMethod) Fence(ctx context.Context, victim Identity) error {
 	var layout ceph.Layout
 	var group errgroup.Group
 	group.Go(func() (err error) { osdMap, err = m.client.ReadOSDMap(ctx); return err })
-	group.Go(func() (err error) { layout, err = m.client.ReadLayout(ctx); return err })
+	group.Go(func() (err error) { layout, err = m.client.ReadLayout(ctx, m.local.Image); return err })
 	if err := group.Wait(); err != nil {
 		return err
 	} else if osdMap.ClusterID != m.local.Image.ClusterID || layout.ImageID != m.local.Image.ID {

@@ -80,7 +80,7 @@ func (m Mapping) GetImage() Image {
 	return Image{m.readAttribute("cluster_fsid"), m.readAttribute("pool_id"), m.readAttribute("image_id")}
 }
 
-// GetNames returns the present names of the image. namespace can be empty.
+// GetNames returns the names that the image had when it was mapped. namespace can be empty.
 func (m Mapping) GetNames() (pool, namespace, image string) {
 	return m.readAttribute("pool"), m.readAttribute("pool_ns"), m.readAttribute("name")
 }

@@ -3,6 +3,7 @@ package ceph
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk/rbd"
@@ -36,11 +39,18 @@ type Client struct {
 	// environment is that of the programs, or nil for this process's.
 	environment []string
 	timeout     time.Duration
+	// names are those of the last ReadLayout, or of the base mapping.
+	names atomic.Pointer[imageNames]
 }
+
+// imageNames has the names of an image. The pool and the image can be renamed while it is mapped.
+type imageNames struct{ pool, namespace, image string }
 
 // NewClient returns a client for the image of base. Each of options becomes --name=value, and timeout limits one call of a program.
 func NewClient(base rbd.Mapping, options map[string]string, timeout time.Duration) (*Client, error) {
 	c := &Client{base: base, timeout: timeout}
+	pool, namespace, image := base.GetNames()
+	c.names.Store(&imageNames{pool, namespace, image})
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		if option := "--" + name + "=" + options[name]; name == "key" { // Every user can read a command line.
 			c.environment = append(os.Environ(), "CEPH_ARGS="+os.Getenv("CEPH_ARGS")+" "+option)
@@ -100,15 +110,12 @@ func runQuery[Result OSDMap | Layout](ctx context.Context, c *Client, program st
 	return result, nil
 }
 
-func (c *Client) getImageArguments() []string {
-	pool, namespace, image := c.base.GetNames()
-	return []string{"--pool", pool, "--namespace", namespace, "--image", image}
-}
-
-// Map creates a derived mapping. It does not wait for udev. The caller must check the image, because its name can have changed.
+// Map creates a derived mapping. It does not wait for udev. The caller must check the image, because its name can have changed since ReadLayout.
 func (c *Client) Map(ctx context.Context, mapOptions ...string) (rbd.Mapping, error) {
 	mapOptions = slices.Concat(mapOptions, []string{"noudev"}, c.base.ListDerivingOptions())
-	output, err := c.runProgram(ctx, "rbd", append([]string{"device", "map", "--device-type", "krbd", "--options", strings.Join(mapOptions, ",")}, c.getImageArguments()...)...)
+	names := c.names.Load()
+	output, err := c.runProgram(ctx, "rbd", "device", "map", "--device-type", "krbd", "--options", strings.Join(mapOptions, ","),
+		"--pool", names.pool, "--namespace", names.namespace, "--image", names.image)
 	if err != nil {
 		return 0, err
 	}
@@ -146,12 +153,26 @@ func (m OSDMap) IsBlocklistedForGood(address string) bool {
 	return nowErr == nil && expiryErr == nil && expiry.Sub(now) > blocklistLifetime/2
 }
 
-// ReadLayout returns the layout of the image that has the name of the base mapping.
-func (c *Client) ReadLayout(ctx context.Context) (Layout, error) {
-	layout, err := runQuery[Layout](ctx, c, "rbd", append([]string{"info"}, c.getImageArguments()...)...)
-	pool, namespace, _ := c.base.GetNames()
-	if layout.Namespace = namespace; layout.DataPool == "" {
-		layout.DataPool = pool
+// ReadLayout returns the layout of the image with the IDs of image, and gives its current names to Map.
+func (c *Client) ReadLayout(ctx context.Context, image rbd.Image) (Layout, error) {
+	names := *c.names.Load()
+	readInfo := func() (Layout, error) {
+		return runQuery[Layout](ctx, c, "rbd", "info", "--pool", names.pool, "--namespace", names.namespace, "--image-id", image.ID)
 	}
-	return layout, err
+	layout, err := readInfo()
+	if err != nil {
+		osdMap, _ := c.ReadOSDMap(ctx) // Without it, err stands.
+		index := slices.IndexFunc(osdMap.Pools, func(pool Pool) bool { return strconv.FormatInt(pool.ID, 10) == image.PoolID })
+		if index >= 0 && osdMap.Pools[index].Name != names.pool {
+			names.pool = osdMap.Pools[index].Name
+			layout, err = readInfo()
+		}
+	}
+	if err != nil {
+		return layout, err
+	}
+	names.image = cmp.Or(layout.Name, names.image)
+	c.names.Store(&names)
+	layout.Namespace, layout.DataPool = names.namespace, cmp.Or(layout.DataPool, names.pool)
+	return layout, nil
 }

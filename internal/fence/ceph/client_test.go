@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk/rbd"
 )
 
 // installPrograms replaces ceph and rbd with a shell script. A child writes it, so that no fork inherits a writable descriptor.
@@ -33,4 +35,20 @@ func TestOSDMapWithNonFiniteScoresIsRead(t *testing.T) {
 	osdMap, err := client.ReadOSDMap(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []Pool{{Name: `a":inf,`, GroupCount: 8}}, osdMap.Pools)
+}
+
+func TestRenamedPoolAndImageAreFoundByTheirIDs(t *testing.T) {
+	installPrograms(t, `case "$*" in
+"osd dump"*) echo '{"pools":[{"pool":1,"pool_name":"other"},{"pool":2,"pool_name":"new-pool"}]}' ;;
+"info --pool new-pool --namespace  --image-id 1234"*) echo '{"id":"1234","name":"new-image"}' ;;
+*) echo "$*" >&2; exit 2 ;;
+esac`)
+	client, err := NewClient(0, nil, time.Minute)
+	require.NoError(t, err)
+	client.names.Store(&imageNames{pool: "old-pool", image: "old-image"})
+	layout, err := client.ReadLayout(t.Context(), rbd.Image{PoolID: "2", ID: "1234"})
+	require.NoError(t, err)
+	require.Equal(t, "new-pool", layout.DataPool)
+	_, err = client.Map(t.Context())
+	require.ErrorContains(t, err, "--pool new-pool --namespace  --image new-image")
 }

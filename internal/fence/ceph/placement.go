@@ -13,6 +13,7 @@ const jenkinsHash = 2
 
 // Pool is an element of OSDMap.Pools.
 type Pool struct {
+	ID         int64  `json:"pool"`
 	Name       string `json:"pool_name"`
 	GroupCount uint32 `json:"pg_num"`
 	ObjectHash int    `json:"object_hash"`
@@ -21,6 +22,7 @@ type Pool struct {
 
 // Layout is the output of "rbd info". The stripe's fields are 0 for the default, which fills one object after another.
 type Layout struct {
+	Name         string `json:"name"`
 	ImageID      string `json:"id"`
 	Size         int64  `json:"size"`
 	ObjectPrefix string `json:"block_name_prefix"`

@@ -60,3 +60,5 @@ because the host also stretches its work, and queues form. Typical windows of th
 A leader without steal time had 4.2. The exponent is fitted to this one run, and `TestLeaderLeavesAContendedHost` replays some of its windows. No test can cause steal time.
 
 **Cost.** Each replica has one more thread, which wakes 50 times a second. A replica's second fault within ten minutes takes 9 s to move the role, and its third 33 s.
+
+Two cases that the old rule tolerated now cause a handover, if a follower does not share them: a stall of 200 ms in each second, and scheduling delays of 25 ms.

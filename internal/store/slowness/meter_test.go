@@ -69,6 +69,8 @@ func TestLeaderHandsOverOnlyForItsOwnDelay(t *testing.T) {
 		"long disk stalls":             {leader: machine{diskStall: stall{450 * millisecond, 1125 * millisecond}}, isDemoted: true},
 		"one pause of a whole guest":   {leader: machine{cpuStall: stall{10 * time.Second, time.Hour}}},
 		"one stall in each 5 s":        {leader: machine{cpuStall: stall{250 * millisecond, 5 * time.Second}}},
+		"one stall in each second":     {leader: machine{cpuStall: stall{200 * millisecond, time.Second}}, isDemoted: true},
+		"scheduling delays":            {leader: machine{wakeUpDelay: 25 * millisecond}, isDemoted: true},
 		"slightly slower disk":         {leader: machine{logWriteTime: 500 * microsecond}},
 		"overload":                     {leader: machine{queueTime: 50 * millisecond}},
 		"overload that delays threads": {leader: machine{queueTime: 50 * millisecond, wakeUpDelay: millisecond}},

@@ -1,6 +1,7 @@
 package slowness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ func TestLeaderLeavesAContendedHost(t *testing.T) {
 	}{
 		"quiet":                            {windows: quietWindows},
 		"contended":                        {windows: contendedWindows, isDemoted: true},
+		"briefly contended":                {windows: slices.Concat(quietWindows[:6], contendedWindows[:2], quietWindows[:6])},
+		"constant moderate steal time":     {windows: []measuredWindow{{5.2, 1.2, 0.25}}},
 		"one contended machine":            {windows: contendedWindows, isShared: true},
 		"contended, after a long transfer": {windows: contendedWindows, lostWork: 2 * time.Minute},
 	} {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -46,22 +47,24 @@ func (o diskOwner) ConfirmMembership(ctx context.Context) (isMember bool, err er
 }
 
 // fenceResumableNodes repeats the fences of a recovery after its stamp. Until then such a node, which may be a member of another
-// copy of the store, could regain its access through a restart of its disk server.
+// copy of the store, could regain its access through a restart of its disk server. It omits a fence after which this store
+// has advanced the generation, because each copy that lacks it is outdated.
 func fenceResumableNodes(ctx context.Context, config Config) error {
-	retentions, err := ListRetentions(ctx, config.Client)
+	snapshot, err := config.Client.Read(ctx, kv.Get(meta.ClassGeneration.Key()), meta.RetainedAreas.GetQuery())
 	if err != nil {
 		return err
 	}
 	var fences errgroup.Group
 	isFenced := map[string]bool{}
-	for _, retention := range retentions {
-		if retention.Kind != meta.RetainedAreas || !fence.Identity(retention.FenceIdentity).IsResumable() || isFenced[retention.NodeName] {
+	for _, pair := range snapshot.Results[1].Pairs {
+		retention, _ := meta.DecodeRetention(pair) // fsck reports it.
+		if pair.ModRevision < snapshot.Results[0].GetFirst().ModRevision || !fence.Identity(retention.FenceIdentity).IsResumable() || isFenced[retention.NodeName] {
 			continue
 		}
 		isFenced[retention.NodeName] = true
 		fences.Go(func() error {
 			if err := config.Fence.Fence(ctx, retention.FenceIdentity); err != nil {
-				return fmt.Errorf("fence node %q again: %w", retention.NodeName, err)
+				return fmt.Errorf("fence node %q again: %w; if its host is off, run 'leasefs fence release %[1]s' first", retention.NodeName, err)
 			}
 			return nil
 		})

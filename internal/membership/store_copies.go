@@ -36,6 +36,10 @@ func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume
 	if hasLostWrites {
 		baseGeneration++ // The stamp must not give discountRecoveryStamps a proof that the disk did not have.
 	}
+	// A fence that cannot succeed must fail before the stamp, after which no node can mount.
+	if err := fenceResumableNodes(ctx, config); err != nil {
+		return 0, err
+	}
 	generation, err := writeRecoveryStamps(ctx, config, volume, baseGeneration)
 	if err != nil {
 		return 0, err

@@ -14,6 +14,8 @@ Status: built. An unfenced incarnation outlasts a restart of its NBD servers. Th
 The server agrees only if it has not switched the export yet. So an `off` needs no storage to outlast a restart, and anything unknown stays off.
 
 - **A recovery fences in another store,** and writes its stamp only afterwards. It now repeats the fences of NBD nodes after the stamp, which the node checks.
+  At first it repeated every retained fence, and only then. A tester (a model) showed that a retired host without an export failed `snapshot restore`, and left the volume unmountable.
+  It now omits the fences that a later generation has followed, and tries the others before the stamp too.
 - **Another disk or stripe** has another label or volume ID. The node sends it nothing else, and waits for the right one.
 - **An older copy** has the right label. Generation stamps cannot reveal it: they are on one stripe, and lag behind the store whenever writes fail.
   The client keeps a checksum of the first block of its last 64 writes to each stripe, and reads back those in areas that it has owned since. After a mismatch the incarnation ends, so that no `fsync` confirms missing blocks.

@@ -2,6 +2,7 @@ package fencing
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -204,5 +205,20 @@ func TestRecoveryFencesNBDNodesAgainAfterItsStamp(t *testing.T) {
 	copyVolumeKeys(t, v, "restored")
 	node.Pause()
 	harness.Run(t, append(append([]string{"recover"}, v.listNodeFlags("admin")...), "--volume", "restored")...).RequireSuccess(t)
-	require.Equal(t, 2, strings.Count(v.servers[0].process.ReadLog(), `"disabled writes" node=a`))
+	require.Equal(t, 3, strings.Count(v.servers[0].process.ReadLog(), `"disabled writes" node=a`), "two fences precede the stamp")
+}
+
+func TestRecoveryIgnoresAnOldFenceOfARetiredHost(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	v.startNode("a").Kill()
+	harness.Run(t, slices.Concat([]string{"fence", "a"}, v.listVolumeFlags("admin"), v.listFenceFlags())...).RequireSuccess(t)
+	v.stopServers()
+	delete(v.servers[0].exportAddresses, "a")
+	v.startServers()
+	recoverCommand := append([]string{"recover"}, v.listNodeFlags("admin")...)
+	// Until a node has joined, the fence may be that of an interrupted recovery.
+	harness.Run(t, recoverCommand...).RequireFailure(t, "leasefs fence release a")
+	v.startNode("b").Terminate()
+	harness.Run(t, recoverCommand...).RequireSuccess(t)
 }

@@ -139,7 +139,9 @@ func (c *Client) GetTerm() uint64 { return c.term.Load() }
 // timeout may report ErrConflict for an operation that took effect, so it must be idempotent.
 func (c *Client) Apply(ctx context.Context, operation *Operation) (int64, error) {
 	request := txnEncoder{prefix: c.prefix}
-	request.appendOperation(operation)
+	if request.appendOperation(operation); len(operation.writes) == 0 {
+		request.appendQuery(txnSuccess, linearizingQuery)
+	}
 	response, err := c.transact(ctx, &request)
 	if err != nil {
 		return 0, err

@@ -94,6 +94,10 @@ type readQueue struct {
 	idleBuffers [][]byte
 }
 
+// linearizingQuery fills a transaction without operations. Any member of etcd answers such a one from its own state, whose
+// conditions can be stale, and whose older revision would pass for a rollback.
+var linearizingQuery = Query{Span: Key("\x00"), CountOnly: true}
+
 // Read answers up to MaxWidth queries atomically, in a request that concurrent callers may share.
 func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
 	buffer, read := c.reads.takeBufferOrEnqueue(queries, c.getReadConcurrency())
@@ -252,6 +256,10 @@ func (q *readQueue) cutBatch() []*pendingRead {
 
 // sendQueries encodes the request in buffer, which it may grow.
 func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte) (Snapshot, error) {
+	if len(queries) == 0 {
+		snapshot, err := c.sendQueries(ctx, []Query{linearizingQuery}, buffer)
+		return Snapshot{Revision: snapshot.Revision}, err
+	}
 	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix}
 	for _, query := range queries {
 		request.appendQuery(txnSuccess, query)

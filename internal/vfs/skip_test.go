@@ -71,7 +71,8 @@ func runWithSkipFixture(t *testing.T, test func(*testing.T, *skipFixture)) {
 func (f *skipFixture) runPartitioned(action func()) {
 	time.Sleep(100 * time.Millisecond)
 	f.isPartitioned.Store(true)
-	time.Sleep(membership.ValidityWindow) // Its watch still reports recalls, which it would start to serve.
+	f.volume.Store.StallWatches() // The follower would start to serve its recalls.
+	time.Sleep(membership.ValidityWindow)
 	start := time.Now()
 	action()
 	assert.Less(f.t, time.Since(start), 10*time.Second)
@@ -152,6 +153,9 @@ func TestLookupThatOutlastsASkipUsesNoChildrenLock(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.Len(t, f.volume.Store.List(kv.GetVolumePrefix("")+meta.ClassLock.Key(meta.GetChildrenLock(meta.RootInode))), 1)
+		file, err := f.follower.Lookup(ctx, meta.RootInode, "a")
+		require.NoError(t, err)
+		openFile(t, f.follower, file.Inode, vfs.OpenOptions{}) // It keeps the record in memory.
 		outcome := make(chan error, 1)
 		f.runPartitioned(func() {
 			require.NoError(t, f.writer.Remove(ctx, meta.RootInode, "a", false))

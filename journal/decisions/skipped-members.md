@@ -22,12 +22,12 @@ The member's heartbeat replaces the `S`, runs the resync, and only then extends 
 
 ## What relied on the fence
 
-A lost lock used to end the incarnation, which failed each wait for the validity and each commit. These places now check the lock itself.
+A lost lock used to end the incarnation, which failed each wait for the validity and each commit. These places now check the lock itself. They were found by reading, and no test isolates one of them.
 
 | Place | Without the change |
 |---|---|
 | `LockInode` waits without the inode's mutex | The resync would deadlock with it |
-| A `CacheLease` is checked again after the wait for the validity | A lookup returned a removed name |
+| A `CacheLease` is checked again after the wait for the validity | A lookup could return a removed name |
 | An exclusive lock requires the key of the shared lock that it replaces | The cached chunks of an older version would stay |
 | A read under a shared lock is repeated if a resync has overlapped it | It could mix the old size with new extents |
 | The deletion of a shared lock rewrites its recall | A downgrade in flight would restore the key |
@@ -40,6 +40,14 @@ The member ends its own incarnation if a missed file is mapped, or has a writabl
 - A drop of pages waits for the running fills, and those for the validity. `DropLostPages` avoids that wait only because the end of the session fails every other drop and fill of the old set of pages. This case was not attempted.
 
 A resync that gets no inode's mutex within 3 s ends the incarnation too: the holder can be waiting for the validity.
+
+## Tests
+
+The simulation's ordinary seeds rarely skip a shared lock: with a resync that kept its locks, 600 of them passed. So `TestSkipSeeds` has a node that mostly reads, and is silent for 6 to 9 s
+again and again. It found that defect in 5 of its first 61 seeds. While those silences had no end, 899 of 900 seeds passed. In the other, a plain read of the store was still being repeated after 120 s,
+although its node committed between the silences; its attempts appear to have fallen into them. So a round now has silences for its first minute only.
+
+The first tests in `vfs` cut off only the follower's requests. Its watch still reported the recall, so it had begun the release before the skip, and the resync had nothing to do.
 
 ## Cost
 

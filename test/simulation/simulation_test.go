@@ -66,6 +66,11 @@ func TestOverwriteSeeds(t *testing.T) {
 	reportResults(t, getDeterministicWorker(t).runSeeds(scenario.FirstOverwriteSeed+*firstSeed, count, *maxFailureCount))
 }
 
+func TestSkipSeeds(t *testing.T) {
+	count := cmp.Or(*seedCount, seedsPerCore/15*uint64(*coreCount))
+	reportResults(t, getDeterministicWorker(t, fmt.Sprint("-trace=", *printsTrace)).runSeeds(scenario.FirstSkipSeed+*firstSeed, count, *maxFailureCount))
+}
+
 // The second run has other batch boundaries, so a seed must not depend on its predecessors either.
 func TestSeedsReplay(t *testing.T) {
 	w, count := getDeterministicWorker(t), 8*uint64(*coreCount)

@@ -69,6 +69,10 @@ func (c *client) runActions() {
 		}
 		if c.current = n.process.Load(); c.current == nil {
 			time.Sleep(time.Second)
+		} else if c.hasFollower && n.index == 0 {
+			if c.random.DrawBool(0.3) {
+				c.followChanges()
+			}
 		} else if c.overwriteRate > 0 && c.random.DrawBool(c.overwriteRate) {
 			c.overwriteRepeatedly()
 		} else {

@@ -134,6 +134,9 @@ func (s *simulation) injectFaults(workload func()) {
 			injections.Go(func() { f.inject(n, duration) })
 		}
 	})
+	if s.hasFollower {
+		injections.Go(func() { s.silenceFollower(ctx) })
+	}
 	workload()
 	stop()
 	s.runUntilDone("a restart", injections.Wait)

@@ -26,6 +26,8 @@ type profile struct {
 	interruptRate float64
 	// overwriteRate is the share of overwriteRepeatedly among the actions.
 	overwriteRate float64
+	// hasFollower means that the clients of node 0 run followChanges.
+	hasFollower bool
 
 	areaCount     uint64
 	isVolumeSmall bool

@@ -57,7 +57,9 @@ type simulation struct {
 
 func newSimulation(seed uint64) *simulation {
 	s := &simulation{random: random.New(seed), grace: []time.Duration{membership.MinGrace, membership.MaxGrace}[seed%2]}
-	if s.profile = drawProfile(s.random); seed >= FirstOverwriteSeed {
+	if s.profile = drawProfile(s.random); seed >= FirstSkipSeed {
+		s.focusOnSkips()
+	} else if seed >= FirstOverwriteSeed {
 		s.focusOnOverwrites(s.random)
 	}
 	s.volume = meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: 64, AreaCount: s.areaCount}

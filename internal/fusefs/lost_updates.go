@@ -87,9 +87,8 @@ func (s *Server) NoteLostUpdate(inode uint64, users []uint32) {
 	}
 }
 
-// loadLostUpdates precedes the first request. It adds the losses of this machine's earlier nodes.
+// loadLostUpdates follows mountstate.ListOthers, and precedes the first request. It adds the losses of this machine's earlier nodes.
 func (s *Server) loadLostUpdates() {
-	mountstate.SaveOrphanedUpdates()
 	for inode, updates := range mountstate.LoadLostUpdates(s.proc, s.Volume.UUID) {
 		for _, update := range updates {
 			s.lostUpdates.add(inode, update)

@@ -17,7 +17,6 @@ const validityPublicationInterval = 100 * time.Millisecond
 
 // startWatchdog precedes the first request.
 func (s *Server) startWatchdog(mountPoint string, incarnation uint64, isStandby bool) (err error) {
-	s.loadLostUpdates()
 	if err := s.lostLocks.predecessors.Load(mountPoint, s.device.Number, isStandby); err != nil {
 		return err
 	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {
@@ -26,6 +25,7 @@ func (s *Server) startWatchdog(mountPoint string, incarnation uint64, isStandby 
 	if s.state.SetStandby(isStandby); isStandby {
 		s.state.NoteACLRead() // The predecessor may have answered one.
 	}
+	s.loadLostUpdates()
 	s.state.SetIncarnation(incarnation)
 	s.state.SetVolume(s.Volume.UUID)
 	s.device.SetRequestLog(s.state.GetRequestLog())

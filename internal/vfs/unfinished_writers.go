@@ -218,7 +218,7 @@ func (n *inode) failUnfinishedHandles(s *session) {
 	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()
-	if isTemporary && slices.ContainsFunc(n.open.handles, (*Handle).isIntactWriter) && !n.completeness.HasLoss() {
+	if isTemporary && slices.ContainsFunc(n.open.handles, (*Handle).isIntactWriter) && !n.completeness.HasLoss() && !completeness.IsMarked(record) {
 		n.open.temporaryWriter.Store(s.ID)
 	}
 	failed := n.completeness.EndIncarnation(isListed, isTemporary)

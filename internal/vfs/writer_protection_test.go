@@ -2,12 +2,14 @@ package vfs_test
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/markrequest"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -138,6 +140,20 @@ func TestFenceFailsTheReaderOfAnUnlinkedFileThatLosesAWrite(t *testing.T) {
 		require.NoError(f.t, f.writer.Remove(f.t.Context(), meta.RootInode, "log", false))
 		time.Sleep(10 * time.Second)
 		writeByte(f.t, f.handle, false)
+		f.partition()
+		f.rejoin()
+		_, err := reader.Read(f.t.Context(), 0, make([]byte, 16))
+		require.ErrorIs(f.t, err, vfs.ErrIncompleteFile)
+	})
+}
+
+func TestFenceKeepsAnEarlierMarkOfAnUnlinkedFile(t *testing.T) {
+	t.Parallel()
+	runWithFencedWriter(t, "failed write", func(f *fencedWriter) {
+		reader := openFile(f.t, f.writer, f.inode, vfs.OpenOptions{})
+		require.NoError(f.t, f.writer.Remove(f.t.Context(), meta.RootInode, "log", false))
+		f.handle.ReportFailedCall(completeness.IdentifyWrite([]byte("gap")), syscall.EIO)
+		time.Sleep(10 * time.Second)
 		f.partition()
 		f.rejoin()
 		_, err := reader.Read(f.t.Context(), 0, make([]byte, 16))

@@ -100,18 +100,11 @@ func (s *State) SaveLostUpdates() (forget func(isSelected func(thread uint32) bo
 	}
 }
 
-// SaveOrphanedUpdates is SaveLostUpdates for each state of any volume whose watchdog has died with its node. It precedes ListOthers,
-// which removes those states and reports the same errors.
-func SaveOrphanedUpdates() {
-	paths, _ := listPaths() // The pattern is valid.
-	for _, path := range paths {
-		state, _ := openState(path)
-		if state == nil {
-			continue
-		} else if state.GetValidUntil() != endedValidity && state.IsOrphaned() && state.TryReclaim() {
-			state.SaveLostUpdates()
-			state.EndValidity() // Other threads can have the ids of the openers by the next call.
-		}
-		_ = state.unmap() // Its failure does not undo the result.
+// saveUpdatesIfOrphaned is SaveLostUpdates for a state whose watchdog has died with its node.
+func (s *State) saveUpdatesIfOrphaned() (isOrphaned bool) {
+	if isOrphaned = s.IsOrphaned(); isOrphaned && s.TryReclaim() {
+		s.SaveLostUpdates()
+		s.EndValidity() // Other threads can have the ids of the openers by the next call.
 	}
+	return isOrphaned
 }

@@ -121,7 +121,8 @@ func (s *State) SetReadOnly(isReadOnly bool) { s.shared.isReadOnly.Store(isReadO
 // IsReadOnly returns the argument of SetReadOnly.
 func (s *State) IsReadOnly() bool { return s.shared.isReadOnly.Load() }
 
-// ListOthers returns the states of the earlier mounts at mountPoint. It removes those of all mount points that are orphaned and have no locks.
+// ListOthers returns the states of the earlier mounts at mountPoint. It removes those of all mount points that are orphaned and have no locks,
+// after it has saved their lost updates.
 func ListOthers(mountPoint string) (states []*State, _ error) {
 	paths, err := listPaths()
 	if err != nil {
@@ -134,7 +135,7 @@ func ListOthers(mountPoint string) (states []*State, _ error) {
 		} else if state == nil {
 			continue
 		}
-		if isObsolete := state.IsOrphaned() && len(state.ListLockedFiles()) == 0; isObsolete {
+		if isObsolete := state.saveUpdatesIfOrphaned() && len(state.ListLockedFiles()) == 0; isObsolete {
 			err = state.Remove()
 		} else if strings.HasPrefix(filepath.Base(path), getNamePrefix(mountPoint)) {
 			states = append(states, state)

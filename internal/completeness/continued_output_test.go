@@ -51,10 +51,6 @@ func exceedQuota(data string) step {
 
 func truncateAsOpener(n *node) { n.file.NoteTruncationByOpener(&n.writer); n.commitTruncation() }
 
-func noteMappings(areReadOnly bool) step {
-	return func(n *node) { n.file.NoteMappings(&n.writer, areReadOnly) }
-}
-
 func holdLock(n *node) { n.file.NoteWritingProcess(&n.writer, true) }
 
 func failFill(n *node) { n.file.NoteFailedFill(&n.writer) }
@@ -164,10 +160,6 @@ func TestOnlyTheWriterFinishesItsFile(t *testing.T) {
 		"database's log stopped at a quota": {create, []step{holdLock, text, exceedQuota("a"), closeLast}, meta.Update},
 		"idle beside a rewrite":             {update, []step{truncateAsOpener}, meta.Finished},
 		"written after a rewrite":           {overwrite, []step{truncateAsOpener, write}, meta.Output},
-		"mapped read-only":                  {truncate, []step{write, fill, closeLast, noteMappings(true), fill, tick, tick}, meta.Finished},
-		"mapped read-only, then writably":   {truncate, []step{write, closeLast, noteMappings(true), noteMappings(false), fill}, meta.Output},
-		"mapped read-only, then stored to":  {truncate, []step{write, closeLast, noteMappings(true), fill, writeBack(false)}, meta.Output},
-		"mapped read-only and inherited":    {truncate, []step{write, inherit, closeLast, noteMappings(true), tick, tick}, meta.Output},
 		"quota ignored":                     {create, []step{text, exceedQuota("a"), exceedQuota("b"), closeLast}, meta.Output},
 		"gap at a quota":                    {create, []step{text, exceedQuota("a"), text, closeLast}, meta.Output},
 		"gap in a database's log":           {create, []step{holdLock, text, exceedQuota("a"), text, closeLast}, meta.Update},

@@ -226,7 +226,6 @@ func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
 func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (errno syscall.Errno) {
 	f.update(w, func() {
 		w.runningCloseCount, w.hasClosed, w.isCloseDeferred = w.runningCloseCount+1, true, false
-		w.hasOnlyReadOnlyMappings = false
 		if isWriter || isLast {
 			errno = f.markFailedChanges(w)
 		}
@@ -265,26 +264,8 @@ func (f *File) closeLast(w *Writer) {
 // NoteWritableFill precedes the reply with a page that a program can store to. A mapping outlasts the last close, and continues its output.
 func (f *File) NoteWritableFill(w *Writer) {
 	f.update(w, func() {
-		if !w.hasOnlyReadOnlyMappings {
-			w.hasWritablePages = true
-			w.reopen()
-		}
-	})
-}
-
-// DependsOnMappings reports whether NoteMappings would have an effect. Unless isNewFiller, an earlier call of that still applies.
-func (f *File) DependsOnMappings(w *Writer, isNewFiller bool) (depends bool) {
-	f.update(w, func() { depends = w.closedKind != meta.Finished && (isNewFiller || !w.hasOnlyReadOnlyMappings) })
-	return depends
-}
-
-// NoteMappings follows a presumed last close. areReadOnly means that mappings which allow no store explain the absence of the release.
-// Their pages do not continue the output. After an mprotect, meta.Inode.WriterHasPages stands for the stores until NoteWriteback.
-func (f *File) NoteMappings(w *Writer, areReadOnly bool) {
-	f.update(w, func() {
-		if w.hasOnlyReadOnlyMappings = areReadOnly && w.closedKind != meta.Finished; w.hasOnlyReadOnlyMappings {
-			w.hasWritablePages = false
-		}
+		w.hasWritablePages = true
+		w.reopen()
 	})
 }
 

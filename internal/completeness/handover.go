@@ -22,7 +22,7 @@ type WriterState struct {
 	Unrepeated                                                                   []ChangeID
 	HasRequestedLock, HasFailedFill, HasFailedWithoutMark                        bool
 	IsPresumedClosed, IsInherited, HasSeenData, HasOnlyStores, HasSeveralWriters bool
-	HasAcceptedWrite, HasOnlyReadOnlyMappings                                    bool
+	HasAcceptedWrite                                                             bool
 	RefusedChange                                                                ChangeID
 	LastProcess                                                                  uint32
 	Stream                                                                       HTSStream
@@ -41,7 +41,7 @@ func (f *File) Export(w *Writer) WriterState {
 		HasRequestedLock: w.hasRequestedLock, HasFailedFill: w.hasFailedFill, HasFailedWithoutMark: w.hasFailedWithoutMark,
 		IsPresumedClosed: w.isPresumedClosed, IsInherited: w.isInherited, HasSeenData: w.hasSeenData, LastProcess: w.lastProcess, Stream: w.stream,
 		HasOnlyStores: w.hasOnlyStores, HasSeveralWriters: w.hasSeveralWriters, RefusedChange: w.refusedChange,
-		HasAcceptedWrite: w.hasAcceptedWrite.Load(), HasOnlyReadOnlyMappings: w.hasOnlyReadOnlyMappings,
+		HasAcceptedWrite: w.hasAcceptedWrite.Load(),
 	}
 }
 
@@ -65,7 +65,6 @@ func (f *File) Import(w *Writer, state WriterState) {
 		w.isPresumedClosed, w.isInherited, w.hasSeenData = state.IsPresumedClosed, state.IsInherited, state.HasSeenData
 		w.lastProcess, w.stream, w.hasOnlyStores = state.LastProcess, state.Stream, state.HasOnlyStores
 		w.hasSeveralWriters, w.refusedChange = state.HasSeveralWriters, state.RefusedChange
-		w.hasOnlyReadOnlyMappings = state.HasOnlyReadOnlyMappings
 		w.hasAcceptedWrite.Store(state.HasAcceptedWrite)
 		w.hasUnrepeated.Store(len(w.unrepeated) > 0)
 		w.isLockHolder, w.hasUnlockedWriter = state.IsLockHolder, state.HasUnlockedWriter

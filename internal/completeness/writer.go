@@ -68,8 +68,6 @@ type Writer struct {
 	hasRequestedLock            bool
 	// hasAcceptedWrite is set by NoteWrittenData, and needs no mutex.
 	hasAcceptedWrite atomic.Bool
-	// hasOnlyReadOnlyMappings is from NoteMappings, until the next write or close.
-	hasOnlyReadOnlyMappings bool
 	// refusal, unless it is 0, fails the next close by a writer.
 	refusal syscall.Errno
 	// unrepeated has the arguments of NoteRepeatableFailure that NoteChange has not seen since. hasUnrepeated is true unless it is empty.
@@ -94,7 +92,7 @@ type Writer struct {
 
 func (w *Writer) noteWrite() {
 	w.writeCount++
-	w.isEmptiedAndIdle, w.isCloseDeferred, w.hasOnlyReadOnlyMappings = false, false, false
+	w.isEmptiedAndIdle, w.isCloseDeferred = false, false
 	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isPresumedClosed, w.hasOnlyStores = true, true, true, false, false
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }

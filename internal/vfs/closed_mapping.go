@@ -81,11 +81,3 @@ func (h *Handle) ListOtherOpeners() (threads []uint32) {
 	}
 	return threads
 }
-
-// CheckReadOnlyMappings follows the last close, and precedes each later fill. isMappedReadOnly, which may block, reports whether the file
-// is known to have a mapping that allows no store, and no other. It is called only if a fill would make a closed output unfinished.
-func (h *Handle) CheckReadOnlyMappings(isNewFiller bool, isMappedReadOnly func() bool) {
-	if file := &h.inode.completeness; h.allowsWritableMapping() && file.DependsOnMappings(&h.writer, isNewFiller) {
-		file.NoteMappings(&h.writer, isMappedReadOnly())
-	}
-}

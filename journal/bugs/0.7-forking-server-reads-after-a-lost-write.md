@@ -31,7 +31,7 @@ L308 also stays open for read-only descriptors, and for separately started progr
 ## After a crash
 
 Each record is also the name of an empty file in `/dev/shm`, which the machine's next nodes read. The watchdog adds the openers of unfinished updates, or the next node does if the watchdog has died too.
-A clean stop adds none, and killed lock holders are removed. `TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount` has the four cases.
+A clean stop adds none, and neither do the holders of locks. `TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount` has the four cases.
 
 PostgreSQL 15 with a local data directory updated 40,000 rows in a tablespace, and the node was killed and restarted. One run each:
 
@@ -41,3 +41,10 @@ PostgreSQL 15 with a local data directory updated 40,000 rows in a tablespace, a
 | After a restart of the server | 40,000 updated rows | The same |
 
 A first version read a dead watchdog's state only for its own volume. The start of any other mount on the machine could remove that state first.
+
+A tester (a model) found two regressions in it:
+
+| Find | Fix |
+|---|---|
+| The takeover saved 20,000 records before it dropped the pages, so a mapping showed old data | It reads `/proc` once for each opener, waits 100 ms at most, and saves beside its other tasks |
+| A lock holder's record was removed only after its kill, so a prompt remount refused SQLite's next workers | It is never saved. `TestCrashRefusesNoWorkerOfAForkingServerThatLocks` |

@@ -25,7 +25,6 @@ Two rules pull against each other: a partial file never passes for whole, and a 
 | The same beside the open descriptor of a hung first attempt | Output | That has not written since the truncation |
 | A second node appends while the first has the log open, synced or not | Shared log | The first node's answer, which a dead one never gives |
 | A thread rewrites a file beside its own unused descriptor | Readable | The order of its opens |
-| A closed output stays mapped without write permission | Readable | `/proc/PID/maps` |
 | A quota refuses the last write, and the writer closes | Output | Nothing tells a handled error from an ignored one |
 | The kernel's periodic writeback, before Linux 6.18 | No byte is saved | No thread is in `sync` or `syncfs` |
 
@@ -88,7 +87,7 @@ Each false mark has a twin that sends the same requests and must be marked, unle
 | An idle forked child has inherited a closed file that its node has not renamed (E103) | A worker that will continue the file. Until its first write, it sends nothing either |
 | A synced SAM file has only a header (E106) | samtools before its first record |
 | A program appends to its own log: ninja, Snakemake, RocksDB's `LOG` (E304, E100), or a log that is not yet shared (E48) | `PROGRAM >> out`. The runbook and the node's log now lead an owner to the file and its accept: `TestOwnerFindsAndAcceptsTheMarkedFilesOfADirectory` |
-| An idle or read-only mapping through `O_RDWR` (E105), or one that has just been unmapped (E55) | A mapping that is stored to. Neither a store, an `mprotect` nor the `munmap` of clean pages sends a request |
+| An idle (E105) or [read-only](../bugs/0.7-read-only-mapping-reopens-an-output.md) (E302) mapping through `O_RDWR`, or one that has just been unmapped (E55) | A mapping that is stored to. Neither a store, an `mprotect` nor the `munmap` of clean pages sends a request |
 | `sendfile` has just loaded pages of a file that is open with `O_RDWR` (E21) | The same calls, an `mmap` and a store to those pages |
 | A refused write is repeated (E26) | A program that ignores the error, and whose next buffer has the same bytes |
 | `umount` of an unclonable mount discards a RELEASE (E41) | `umount -f` beside dirty pages. Both only end the connection |

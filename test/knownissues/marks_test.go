@@ -48,16 +48,18 @@ func TestCrashKeepsAClosedFileBesideAnUnusedDescriptor(t *testing.T) {
 
 func TestCrashKeepsAClosedOutputWithAReadOnlyMapping(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2)
-	file := testfs.OpenFile(t, c.GetMount(0, "tmp"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
-	testfs.WriteAt(t, file, 0, "complete")
-	mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_PRIVATE)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
-	require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
-	require.NoError(t, file.Close())
-	require.NoError(t, os.Rename(c.GetMount(0, "tmp"), c.GetMount(0, "out")))
-	require.NoError(t, c.checkContentAfterCrash("out", "complete"))
+	knownbug.ExpectViolationInAttempts(t, "E302", symptomEIO, maxAttemptCount, func(t *testing.T) error {
+		c := startCluster(t, 2)
+		file := testfs.OpenFile(t, c.GetMount(0, "tmp"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
+		testfs.WriteAt(t, file, 0, "complete")
+		mapping, err := unix.Mmap(int(file.Fd()), 0, len("complete"), unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+		require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
+		require.NoError(t, file.Close())
+		require.NoError(t, os.Rename(c.GetMount(0, "tmp"), c.GetMount(0, "out")))
+		return c.checkContentAfterCrash("out", "complete")
+	})
 }
 
 func TestCrashOfTheFirstAppenderKeepsASharedLogReadable(t *testing.T) {
@@ -108,7 +110,8 @@ func TestOwnerFindsAndAcceptsTheMarkedFilesOfADirectory(t *testing.T) {
 	require.NoError(t, os.Rename(c.GetMount(1, "run"), c.GetMount(1, "archive")))
 }
 
-func TestCrashKeepsAClosedOutputThatIsLoadedAfterItsClose(t *testing.T) {
+// Until the mprotect, which sends no request, this equals a read-only mapping of a complete output.
+func TestCrashMarksAClosedOutputWhoseMappingBecomesWritable(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	file := testfs.OpenFile(t, c.GetMount(0, "out"), os.O_CREATE|os.O_RDWR|os.O_TRUNC)
@@ -118,7 +121,11 @@ func TestCrashKeepsAClosedOutputThatIsLoadedAfterItsClose(t *testing.T) {
 	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
 	require.NoError(t, file.Close())
 	require.NoError(t, testfs.CopyInKernel(make([]byte, len(mapping)), mapping))
-	require.NoError(t, c.checkContentAfterCrash("out", "complete"))
+	require.NoError(t, unix.Mprotect(mapping, unix.PROT_READ|unix.PROT_WRITE))
+	require.NoError(t, testfs.CopyInKernel(mapping, []byte("part")))
+	c.crashNode(0)
+	_, err = os.ReadFile(c.GetMount(1, "out"))
+	require.ErrorIs(t, err, unix.EIO)
 }
 
 func TestCrashKeepsAClosedFileThatWasTruncatedByPathBesideAnUnusedDescriptor(t *testing.T) {

@@ -132,3 +132,23 @@ func TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount(t *testing.T) {
 		})
 	}
 }
+
+// The next node reads the state of the dead watchdog, and nothing kills the holders.
+func TestCrashRefusesNoWorkerOfAForkingServerThatLocks(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	node, servers := cluster.GetNode(0), map[string]func(string) string{}
+	for _, name := range []string{"lock", "flock"} {
+		testfs.WriteFile(t, cluster.GetMount(0, name), "old")
+		servers[name] = startPerlServer(t, forkingServer, cluster.GetMount(0, name))
+		servers[name](name + " and write")
+	}
+	node.Pause()
+	require.NoError(t, syscall.Kill(findWatchdog(t, node), syscall.SIGKILL))
+	node.Kill()
+	cluster.Up()
+	for name, server := range servers {
+		require.Contains(t, []string{"old", "new"}, server("read"), name)
+	}
+}

@@ -49,11 +49,6 @@ func (u LostUpdate) Save(volume uuid.UUID, inode uint64) {
 	}
 }
 
-// Remove undoes Save.
-func (u LostUpdate) Remove(volume uuid.UUID, inode uint64) {
-	_ = os.Remove(u.getPath(volume, inode)) // LoadLostUpdates removes it once its program has exited.
-}
-
 // LoadLostUpdates returns the saved updates of volume by inode. It removes those of all volumes whose root has exited.
 func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostUpdate {
 	updates := map[uint64][]LostUpdate{}
@@ -75,35 +70,54 @@ func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostU
 	return updates
 }
 
-// SaveLostUpdates follows the end of the node, and precedes EndValidity. Unless the node has stopped, which publishes its buffers,
-// it saves an update for each unfinished handle whose mark allows reads through O_RDWR. forget removes those of some openers.
-func (s *State) SaveLostUpdates() (forget func(isSelected func(thread uint32) bool)) {
-	type savedUpdate struct {
-		LostUpdate
-		file File
+// LostUpdates has the unfinished handles of an ended node.
+type LostUpdates struct {
+	volume             uuid.UUID
+	files, lockedFiles []File
+}
+
+// ListLostUpdates follows the end of the node, and precedes EndValidity. It does not block. Unless the node has stopped, which publishes
+// its buffers, it selects each unfinished handle whose mark allows reads through O_RDWR.
+func (s *State) ListLostUpdates() LostUpdates {
+	if s.GetValidUntil() == endedValidity {
+		return LostUpdates{}
 	}
-	var saved []savedUpdate
+	updates := LostUpdates{volume: s.shared.volume}
 	for _, file := range s.ListFiles() {
-		if kind := file.Exposure.Close; kind == meta.Finished || kind == meta.Output || s.GetValidUntil() == endedValidity {
-			continue
-		} else if update, isKnown := IdentifyLostUpdate(procinfo.Host, file.Opener); isKnown {
-			update.Save(s.shared.volume, file.Inode)
-			saved = append(saved, savedUpdate{update, file})
+		if file.IsLocked() {
+			updates.lockedFiles = append(updates.lockedFiles, file)
+		} else if kind := file.Exposure.Close; kind == meta.Update || kind == meta.NewFile {
+			updates.files = append(updates.files, file)
 		}
 	}
-	return func(isSelected func(uint32) bool) {
-		for _, update := range saved {
-			if isSelected(update.file.Opener) {
-				update.Remove(s.shared.volume, update.file.Inode)
-			}
+	return updates
+}
+
+// Save calls noteIdentified once the openers may exit. It omits the holders of locks, whose programs recover as after a crash.
+func (l LostUpdates) Save(noteIdentified func()) {
+	isLockHolder, updatesByOpener := map[uint32]bool{}, map[uint32]LostUpdate{}
+	for _, file := range l.lockedFiles {
+		for _, process := range file.Requesters {
+			isLockHolder[process] = true
+		}
+	}
+	for _, file := range l.files {
+		if _, isIdentified := updatesByOpener[file.Opener]; !isIdentified {
+			updatesByOpener[file.Opener], _ = IdentifyLostUpdate(procinfo.Host, file.Opener)
+		}
+	}
+	noteIdentified()
+	for _, file := range l.files {
+		if update := updatesByOpener[file.Opener]; update.Root.Process != 0 && !isLockHolder[update.Process] {
+			update.Save(l.volume, file.Inode)
 		}
 	}
 }
 
-// saveUpdatesIfOrphaned is SaveLostUpdates for a state whose watchdog has died with its node.
+// saveUpdatesIfOrphaned saves the LostUpdates of a state whose watchdog has died with its node.
 func (s *State) saveUpdatesIfOrphaned() (isOrphaned bool) {
 	if isOrphaned = s.IsOrphaned(); isOrphaned && s.TryReclaim() {
-		s.SaveLostUpdates()
+		s.ListLostUpdates().Save(func() {})
 		s.EndValidity() // Other threads can have the ids of the openers by the next call.
 	}
 	return isOrphaned

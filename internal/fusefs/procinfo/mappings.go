@@ -96,15 +96,6 @@ func (r *Reader) MapsForWriting(thread uint32, device, inode uint64) bool {
 	return slices.ContainsFunc(mappings, func(m Mapping) bool { return m.inode == inode && m.isWritable })
 }
 
-// MapsOnlyForReading reports whether the process of thread is known to map inode on device, and to have no writable MAP_SHARED mapping
-// of it. It waits like MapsForWriting.
-func (r *Reader) MapsOnlyForReading(thread uint32, device, inode uint64) bool {
-	inodeField := fmt.Sprintf(" %d ", inode)
-	mappings, isKnown := r.listMappings(thread, func(line string) bool { return strings.Contains(line, inodeField) })
-	mappings = slices.DeleteFunc(mappings, func(m Mapping) bool { return m.device != device || m.inode != inode })
-	return isKnown && len(mappings) > 0 && !r.MapsForWriting(thread, device, inode)
-}
-
 // mappingQuery is struct procmap_query of linux/fs.h.
 type mappingQuery struct {
 	size, flags, address                       uint64

@@ -25,6 +25,8 @@ import (
 
 const (
 	validityPollInterval = 200 * time.Millisecond
+	// identificationTimeout is far below the validity of a lease, within which the pages must be dropped.
+	identificationTimeout = 100 * time.Millisecond
 	// takeoverTimeout lets the next node mount while the takeover continues, and held requests proceed if that has stalled. That node
 	// takes the locks whose holders may be left from the state.
 	takeoverTimeout = 3 * time.Second
@@ -117,8 +119,14 @@ func (c *child) listInodes() map[uint64]bool {
 
 // takeOver follows the end of the node.
 func (c *child) takeOver(node int) error {
-	forgetLostUpdates := c.state.SaveLostUpdates()
+	var tasks sync.WaitGroup
+	lostUpdates, openersIdentified := c.state.ListLostUpdates(), make(chan struct{})
 	c.state.EndValidity()
+	tasks.Go(func() { lostUpdates.Save(func() { close(openersIdentified) }) })
+	select { // An opener can exit at its first error.
+	case <-openersIdentified:
+	case <-time.After(identificationTimeout):
+	}
 	killer := new(lockholder.Killer)
 	killer.Attach(c.state, c, node)
 	refuser := &refuser{
@@ -132,11 +140,9 @@ func (c *child) takeOver(node int) error {
 	go refuser.answerLeftRequests(transport.NewClone(nodeConnectionDescriptor), c.nodeClosed)
 	noteKilledHolders := sync.OnceFunc(func() { close(refuser.holdersKilled) })
 	inodes := c.listInodes()
-	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		for {
 			err := killHolders(killer, c.state, noteKilledHolders)
-			forgetLostUpdates(killer.IsKilled) // Their programs recover as after a crash.
 			if err == nil || errors.Is(err, lockholder.ErrConnectionEnded) || c.HasEnded() {
 				return
 			}

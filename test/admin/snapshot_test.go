@@ -143,7 +143,9 @@ func TestSnapshotUnderLoadIsOneInstant(t *testing.T) {
 		defer isStopped.Store(true)
 		minFileCounts := map[string]int{}
 		for index := range int64(4) {
-			harness.WaitUntil(t, "more files", func() bool { return fileCount.Load() > 200*index || loadContext.Err() != nil })
+			for count := fileCount.Load(); count <= 200*index && loadContext.Err() == nil; count = fileCount.Load() {
+				harness.WaitUntil(t, "another file", func() bool { return fileCount.Load() > count || loadContext.Err() != nil })
+			}
 			require.NoError(t, context.Cause(loadContext))
 			minFileCounts[fmt.Sprint(index)] = int(fileCount.Load())
 			cluster.Run("snapshot", "create", fmt.Sprint(index)).RequireSuccess(t)

@@ -54,18 +54,23 @@ func TestSafetyMechanisms(t *testing.T) {
 				options.store = localcluster.StoreBuiltin // etcd grants no read lease.
 			}
 			c := startCluster(t, options)
-			require.NoError(t, run(c, c.nodes[0], c.nodes[1]))
+			// runUntil repeats a scenario that has not reached its race, or whose result isFinal rejects.
+			runUntil := func(description string, isFinal func(error) bool) (err error) {
+				require.NoError(t, waitUntil(description, waitTimeout, func() bool {
+					require.NoError(t, c.recoverAll())
+					err = run(c, c.nodes[0], c.nodes[1])
+					return isFinal(err) && !errors.Is(err, errNotInjected)
+				}))
+				return err
+			}
+			require.NoError(t, runUntil("the race", func(error) bool { return true }))
 			require.NoError(t, c.recoverAll())
 			c.runFsck()
 
 			_, err := c.setHook(nil, removal, "")
 			require.NoError(t, err)
 			// On a busy machine, a scenario can miss the short time in which the stale state is visible.
-			require.NoError(t, waitUntil("a violation", waitTimeout, func() bool {
-				require.NoError(t, c.recoverAll())
-				err = run(c, c.nodes[0], c.nodes[1])
-				return err != nil
-			}))
+			err = runUntil("a violation", func(err error) bool { return err != nil })
 			require.ErrorIs(t, err, errViolation)
 			t.Logf("with %s: %v", removal, err)
 		})
@@ -252,6 +257,8 @@ func killAfterClose(c *cluster, a, b *node) error {
 	return nil
 }
 
+var compactedWatchCount atomic.Int64
+
 // recallAfterCompaction recalls a lock from b after its watch was compacted. If b never learns of
 // the recall, the writer hangs or b is fenced, which costs b its advisory lock.
 func recallAfterCompaction(c *cluster, a, b *node) error {
@@ -261,7 +268,8 @@ func recallAfterCompaction(c *cluster, a, b *node) error {
 	require.NoError(c.t, unix.Flock(int(file.Fd()), unix.LOCK_SH))
 	unblock := b.proxy.Events.Block()
 	write := startCall(func() error { return os.WriteFile(a.getPath(name), newMarker(), 0o644) })
-	require.Positive(c.t, b.proxy.CompactWatches())
+	// Without its mechanism, the node does not replace a watch that an earlier attempt has ended.
+	require.Positive(c.t, compactedWatchCount.Add(int64(b.proxy.CompactWatches())))
 	unblock()
 	for deadline := time.Now().Add(15 * time.Second); !write.hasReturned(10 * time.Millisecond); {
 		// The reads keep the lock from idling out.

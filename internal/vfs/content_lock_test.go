@@ -78,6 +78,15 @@ func TestReadOnlyPagesOutlastLinksAndUnlinks(t *testing.T) {
 	})
 }
 
+func TestReadOnlyPagesOutlastAStalledUnlink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, name := startLinkedMapping(t), vfs.Name{Parent: meta.RootInode, Name: "first"}
+		require.NoError(t, m.other.Reserve(t.Context(), vfs.Scope{Source: name, Target: name}))
+		m.remove(t, name.Name)
+		m.requireKeptPages(t, 1)
+	})
+}
+
 func TestPagesUnderAContentLockAreDroppedBeforeAChange(t *testing.T) {
 	for name, change := range map[string]func(*testing.T, *linkedMapping){
 		"remote write": func(t *testing.T, m *linkedMapping) {

@@ -62,9 +62,9 @@ func (t *call) reserveScope(scope Scope) error {
 		}
 	}
 	var reservations errgroup.Group
-	for index, n := range inodes {
+	for _, n := range inodes {
 		reserve := t.namespace.config.Locks.Reserve
-		if index == 0 && scope.keepsContent(n.GetRecord()) {
+		if n == inodes[0] && scope.keepsContent(n.GetRecord()) { // A removal lists its victim twice.
 			reserve = t.namespace.config.Locks.ReserveKeepingContent
 		}
 		reservations.Go(func() error { return reserve(t.Context(), n.GetNumber()) })

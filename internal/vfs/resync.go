@@ -39,7 +39,7 @@ func (fs *FileSystem) resync(incarnation *membership.Incarnation, validRevision 
 		if isMissed[n.GetNumber()] {
 			group.Go(func() error { return s.resyncMissedInode(n.GetNumber(), validRevision) })
 		} else if s.subscriptions.NeedsKey(&n.subscription) && n.GetMode() == metacache.Unlocked {
-			group.Go(func() error { return s.resyncUnsubscribedInode(n.GetNumber()) })
+			group.Go(func() error { return s.resyncUnlockedInode(n.GetNumber()) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -84,6 +84,8 @@ func (s *session) resyncMissedInode(number uint64, validRevision int64) error {
 	defer n.Mutex.Unlock()
 	if n.GetMode() == metacache.Exclusive {
 		return nil
+	} else if n.GetMode() == metacache.Unlocked && !n.lock.HasPageLock() && !n.kernel.HasPages() {
+		return s.resyncUnlockedInode(number)
 	} else if err := n.checkKernelCopyCanLag(); err != nil {
 		return err
 	}
@@ -92,8 +94,9 @@ func (s *session) resyncMissedInode(number uint64, validRevision int64) error {
 	return s.inodeLocks.DropSkippedLock(&n.lock)
 }
 
-// resyncUnsubscribedInode is for an open file whose subscription is deferred. A writer leaves no key for it once this node is skipped.
-func (s *session) resyncUnsubscribedInode(number uint64) error {
+// resyncUnlockedInode is for a file with a notification, which a rename sends without a change, or with a deferred subscription, for
+// which a writer leaves no key once this node is skipped.
+func (s *session) resyncUnlockedInode(number uint64) error {
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
 	if err := n.checkKernelCopyCanLag(); err != nil {

@@ -219,6 +219,22 @@ func TestSkippedNodeWithAWritableHandleEndsItsSession(t *testing.T) {
 	})
 }
 
+func TestRenameOfAnUnchangedFileKeepsTheSessionOfASkippedWriter(t *testing.T) {
+	runWithSkipFixture(t, func(t *testing.T, f *skipFixture) {
+		written, inode := createFile(t, f.follower, "table")
+		require.NoError(t, written.Write(t.Context(), 0, []byte("content"), vfs.WriteOptions{}))
+		require.NoError(t, written.Flush(t.Context(), 0))
+		written.Close()
+		openFile(t, f.follower, inode, vfs.OpenOptions{IsWritable: true})
+		time.Sleep(15 * time.Second)
+		f.runPartitioned(func() {
+			require.NoError(t, f.writer.Rename(t.Context(), meta.RootInode, "table", meta.RootInode, "renamed", vfs.RenameReplace))
+			require.Len(t, f.volume.Store.List(kv.GetVolumePrefix("")+meta.ClassRecall.Key(f.follower.GetIncarnation(), inode)), 1)
+		})
+		require.NoError(t, f.flushOutput())
+	})
+}
+
 func TestNodeInAHandoverIsNotSkipped(t *testing.T) {
 	for name, isCancelled := range map[string]bool{"running": false, "cancelled": true} {
 		t.Run(name, func(t *testing.T) {

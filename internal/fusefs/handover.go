@@ -40,6 +40,8 @@ type State struct {
 	HasProbedRing  bool
 	// HasUnreportedLoss makes the next syncfs fail.
 	HasUnreportedLoss bool
+	// HasMissedBroadcasts makes the successor update the paths and owners of all inodes in the kernel.
+	HasMissedBroadcasts bool
 	// ReportedSizes is keyed by inode, and then by process.
 	ReportedSizes map[uint64]map[uint32]uint64
 	// LostUpdates is keyed by inode.
@@ -141,7 +143,7 @@ func (s *Server) Export() *State {
 		Files: make(map[uint64]FileState, len(files)), Listings: map[uint64]vfs.ListingState{}, HasUnreportedLoss: o.fs.HasUnreportedLoss(),
 		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
 		LastMarker: s.closes.lastMarker.Load(), FileLookupCounts: s.knownFiles.Export(), ReportedSizes: o.reportedSizes.exportSizes(),
-		LostUpdates: s.lostUpdates.export(),
+		LostUpdates: s.lostUpdates.export(), HasMissedBroadcasts: o.fs.HasMissedBroadcasts(),
 	}
 	for index, file := range files {
 		shared, _ := file.state.Read()
@@ -189,6 +191,9 @@ func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, s
 	}
 	if state.HasUnreportedLoss {
 		fs.ImportUnreportedLoss()
+	}
+	if state.HasMissedBroadcasts {
+		fs.NoteMissedBroadcasts()
 	}
 	for _, thread := range state.RetryingThreads {
 		markDuringRetry(&s.retryingThreads, thread)

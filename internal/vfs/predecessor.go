@@ -40,14 +40,15 @@ func (fs *FileSystem) RevokePredecessor() {
 }
 
 // applyBroadcastsForPredecessor returns once the kernel has the renames and owner changes since the retirement. A revocation of the
-// predecessor completes their broadcasts, and the kernel is then updated in the background, as after a fence.
+// predecessor completes their broadcasts, and the kernel is then updated in the background, as after a fence. So it is
+// if the predecessor had not finished such an update.
 func (s *session) applyBroadcastsForPredecessor(ctx context.Context) error {
 	if err := s.subscriptions.ApplyPendingBroadcasts(ctx); err != nil {
 		return err
-	} else if isRevoked, err := s.IsRevoked(ctx, s.Predecessor); !isRevoked {
+	} else if isRevoked, err := s.IsRevoked(ctx, s.Predecessor); err != nil || (!isRevoked && !s.fs.HasMissedBroadcasts()) {
 		return err
 	}
 	s.fs.config.Kernel.DropACLs()
-	go s.subscriptions.ApplyMissedBroadcasts()
+	s.startMissedBroadcasts()
 	return nil
 }

@@ -46,7 +46,7 @@ func (fs *FileSystem) resync(incarnation *membership.Incarnation, validRevision 
 		return err
 	}
 	fs.config.Kernel.DropACLs()
-	go s.subscriptions.ApplyMissedBroadcasts()
+	s.startMissedBroadcasts()
 	return nil
 }
 

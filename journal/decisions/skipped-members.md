@@ -39,6 +39,8 @@ The member ends its own incarnation if a missed file is mapped, or has a writabl
 - The kernel computes the position of an append from its own size, before the request. A `write` that was queued during the pause would succeed with the position of the old size, where the fence gives `EIO`. The watchdog raises no such size either.
 - A drop of pages waits for the running fills, and those for the validity. `DropLostPages` avoids that wait only because the end of the session fails every other drop and fill of the old set of pages. This case was not attempted.
 
+A tester found that the first version also ended it for the notification of a rename, which changes no size; the resync now compares the record. The pages of `sendfile` still count as a mapping.
+
 A resync that gets no inode's mutex within 3 s ends the incarnation too: the holder can be waiting for the validity.
 
 ## Tests

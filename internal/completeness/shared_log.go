@@ -44,3 +44,13 @@ func (f *File) HasLostEntry(record *meta.Inode, incarnation uint64) bool {
 	defer f.mutex.Unlock()
 	return f.committedKind != meta.Finished && getRevocationMark(record, incarnation) == meta.Finished
 }
+
+// NoteLocalEmptying precedes a truncation to 0 on this node. What its handles have seen of other writers no longer makes a shared log.
+func (f *File) NoteLocalEmptying() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		w.hasSeenOtherWriter = false
+	}
+	f.reportExposures()
+}

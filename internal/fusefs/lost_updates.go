@@ -116,3 +116,6 @@ func (s *Server) checkLostUpdates(ctx context.Context, handle *vfs.Handle) error
 	}
 	return nil
 }
+
+// NoteFinalPublication follows the publication of all buffers at a stop, after which the end of this process loses no update.
+func (s *Server) NoteFinalPublication() { s.state.Settle() }

@@ -17,6 +17,8 @@ type openState struct {
 	// isLinkable means that the file was created without a name, and has not had one since.
 	isLinkable atomic.Bool
 	openCount  atomic.Uint64
+	// hasInformedWriters means that the last call of informOutputWriters has seen an output's entry in a shared log.
+	hasInformedWriters atomic.Bool
 	// temporaryWriter is an ended incarnation whose unfinished handles of the unlinked file have lost nothing, or 0.
 	temporaryWriter atomic.Uint64
 	executions      execution.File

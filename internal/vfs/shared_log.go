@@ -39,20 +39,37 @@ func (s *session) informAppenders(n *inode, previous *meta.Inode) {
 }
 
 // listUninformedAppenders returns the other members that may have the file open for appending, and take it for an output.
-func (s *session) listUninformedAppenders(n *inode) (appenders []uint64) {
+func (s *session) listUninformedAppenders(n *inode) []uint64 {
 	if record := n.GetRecord(); record == nil || record.IsSharedLog {
 		return listOtherWritersOf(s, record, meta.Output)
 	} else if n.open.countWriters() == 0 {
 		return nil
 	}
-	for pair, err := range s.Client.Scan(s.Lifetime, kv.Prefix(meta.ClassSubscription.Key(n.GetNumber()))) {
+	return s.listOtherKeyOwners(meta.ClassSubscription, n)
+}
+
+// listOtherKeyOwners returns the other members that have a key of class for n. After a failure it returns those that it has read.
+func (s *session) listOtherKeyOwners(class meta.Class, n *inode) (owners []uint64) {
+	for pair, err := range s.Client.Scan(s.Lifetime, kv.Prefix(class.Key(n.GetNumber()))) {
 		if err != nil {
 			break
-		} else if subscriber := meta.GetKeyNumber(pair.Key, 1); s.transactions.IsOtherMember(subscriber) {
-			appenders = append(appenders, subscriber)
+		} else if owner := meta.GetKeyNumber(pair.Key, 1); s.transactions.IsOtherMember(owner) {
+			owners = append(owners, owner)
 		}
 	}
-	return appenders
+	return owners
+}
+
+// informOutputWriters runs in each maintenance pass, for a log that a write has made shared again after a truncation.
+func (s *session) informOutputWriters(n *inode) {
+	var writers []uint64
+	if record := n.GetRecord(); record != nil && record.IsSharedLog && n.open.countWriters() > 0 {
+		writers = listOtherWritersOf(s, record, meta.Output)
+	}
+	if isDue := len(writers) > 0; !n.open.hasInformedWriters.Swap(isDue) && isDue {
+		number := n.GetNumber()
+		s.tasks.Go(func() { _ = s.locks.InformWriters(s.Lifetime, number, writers, lock.AppenderAdded) }) // After a failure the entries stay.
+	}
 }
 
 // joinSharedLog serves lock.AppenderAdded.

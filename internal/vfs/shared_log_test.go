@@ -91,3 +91,55 @@ func TestSyncOnAFullStoreWaitsForTheDeletionOfItsAppenderKey(t *testing.T) {
 		require.Zero(t, countKeys())
 	})
 }
+
+func TestEntriesAfterTheTruncationOfASharedLog(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		truncatingNode int
+		isRetry        bool
+		expectedKinds  [2]meta.WriterKind
+	}{
+		"retry on another node":      {0, true, [2]meta.WriterKind{meta.Output, meta.Finished}},
+		"retry on the same node":     {1, true, [2]meta.WriterKind{meta.Finished, meta.Output}},
+		"both appenders write again": {2, false, [2]meta.WriterKind{meta.Update, meta.Update}},
+	} {
+		for _, idleTime := range []time.Duration{0, time.Minute} {
+			t.Run(name+" after "+idleTime.String(), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					v := memvolume.Format(t, 16)
+					var nodes [3]*vfs.FileSystem
+					for index, nodeName := range []string{"first", "second", "third"} {
+						nodes[index] = startAdjustedNode(t, v, func(config *vfs.Config) { config.Membership.NodeName = nodeName })
+					}
+					file, err := nodes[0].Make(t.Context(), describeFile("log"))
+					require.NoError(t, err)
+					appendThrough := func(handles ...*vfs.Handle) {
+						for _, handle := range handles {
+							require.NoError(t, handle.Write(t.Context(), 0, []byte("row"), bufferedAppend))
+						}
+					}
+					first, second := openFile(t, nodes[0], file.Inode, appendOnly), openFile(t, nodes[1], file.Inode, appendOnly)
+					if appendThrough(first, second, first, second); testCase.isRetry {
+						require.NoError(t, first.Flush(t.Context(), 0))
+						first.Close()
+					}
+					time.Sleep(idleTime)
+					_, err = nodes[testCase.truncatingNode].SetAttributes(t.Context(), file.Inode, vfs.AttributeChange{Size: new(uint64), IsByPath: true})
+					require.NoError(t, err)
+					if testCase.isRetry {
+						appendThrough(openFile(t, nodes[testCase.truncatingNode], file.Inode, appendOnly))
+					} else {
+						time.Sleep(3 * time.Second)
+						appendThrough(first)
+						time.Sleep(3 * time.Second)
+						appendThrough(second)
+					}
+					time.Sleep(time.Minute)
+					record := readRecord(t, v, file.Inode)
+					kinds := [2]meta.WriterKind{completeness.GetEntry(record, nodes[0].GetIncarnation()), completeness.GetEntry(record, nodes[1].GetIncarnation())}
+					require.Equal(t, testCase.expectedKinds, kinds)
+				})
+			})
+		}
+	}
+}

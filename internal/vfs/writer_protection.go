@@ -42,7 +42,11 @@ func (h *Handle) NoteInheritance(isInherited bool) {
 }
 
 // requestEntries follows a truncation that has removed the entries of writers. It waits for none of them, because they may be dead.
-func (s *session) requestEntries(n *inode, writers []uint64) {
+// The appenders of a shared log can have a key in place of an entry.
+func (s *session) requestEntries(n *inode, writers []uint64, wasSharedLog bool) {
+	if wasSharedLog {
+		writers = slices.Compact(slices.Sorted(slices.Values(append(s.listOtherKeyOwners(meta.ClassAppender, n), writers...))))
+	}
 	_ = s.locks.InformWriters(s.Lifetime, n.GetNumber(), writers, lock.EntryRemoved) // After a failure, the next write restores the entry.
 }
 
@@ -56,7 +60,7 @@ func (s *session) restoreEntry(ctx context.Context, n *inode) error {
 	record, err := s.getRecord(ctx, n)
 	if err != nil {
 		return err
-	} else if isIdle && completeness.GetEntry(record, s.ID) == meta.Finished && record.Writer != s.ID && !s.appender.IsRegistered(&n.appends) {
+	} else if isIdle && completeness.GetEntry(record, s.ID) == meta.Finished && record.Writer != s.ID && (!record.SharedAppend || !s.appender.IsRegistered(&n.appends)) {
 		n.completeness.NoteRemoteEmptying(writeCount)
 	}
 	return s.storeCompleteness(ctx, n, filedata.KeepLock)

@@ -6,3 +6,4 @@
 - **Test:** `TestCrashOfTheFirstAppenderKeepsASharedLogReadable`, `TestCrashKeepsASharedLogWithASyncedAppenderReadable`, `TestEntriesOfTwoAppenders`.
 - **Cost:** at most two rounds of events until the file is emptied, in the background.
 - **Rejected on paper:** lowering the entry at the revocation, because a retry's `>>` before the fence would make the partial output of a dead job readable. Counting subscriptions, because they outlast their descriptors.
+- **A third tester (a model)** emptied the log, after which a write and not an open shared it again. A maintenance pass now sends the event too: `TestEntriesAfterTheTruncationOfASharedLog`.

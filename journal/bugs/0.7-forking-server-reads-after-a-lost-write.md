@@ -48,3 +48,5 @@ A tester (a model) found two regressions in it:
 |---|---|
 | The takeover saved 20,000 records before it dropped the pages, so a mapping showed old data | It reads `/proc` once for each opener, waits 100 ms at most, and saves beside its other tasks |
 | A lock holder's record was removed only after its kill, so a prompt remount refused SQLite's next workers | It is never saved. `TestCrashRefusesNoWorkerOfAForkingServerThatLocks` |
+
+The same tester killed a node during a stop without a store. The start of a stop had counted as its publication, so nothing was saved. The node now records the publication itself.

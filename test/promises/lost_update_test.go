@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,6 +116,14 @@ func TestWorkerOfAForkingServerDoesNotReadOldPagesOnTheNextMount(t *testing.T) {
 			node.Resume()
 			testfs.WaitForService(t, cluster.GetMount(0))
 			node.Terminate()
+		}, []string{ioErrorText, "new"}},
+		"kill during a stop": {func(t *testing.T, cluster *harness.Cluster, node *harness.Process) {
+			replica := cluster.GetReplica(0)
+			replica.Pause()
+			require.NoError(t, node.Signal(syscall.SIGTERM))
+			time.Sleep(time.Second) // An earlier kill equals a crash.
+			node.Kill()
+			replica.Kill()
 		}, []string{ioErrorText, "new"}},
 		"stop": {func(_ *testing.T, _ *harness.Cluster, node *harness.Process) { node.Terminate() }, []string{"new"}},
 	} {

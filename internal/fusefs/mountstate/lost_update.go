@@ -72,17 +72,20 @@ func LoadLostUpdates(proc *procinfo.Reader, volume uuid.UUID) map[uint64][]LostU
 
 // LostUpdates has the unfinished handles of an ended node.
 type LostUpdates struct {
-	volume             uuid.UUID
+	state              *State
 	files, lockedFiles []File
 }
 
-// ListLostUpdates follows the end of the node, and precedes EndValidity. It does not block. Unless the node has stopped, which publishes
-// its buffers, it selects each unfinished handle whose mark allows reads through O_RDWR.
+// Settle is EndValidity for a node that has published all its buffers, or whose lost updates are saved.
+func (s *State) Settle() { s.shared.validUntil.Store(settledValidity) }
+
+// ListLostUpdates follows the end of the node, and does not block. Before Settle, it selects each unfinished handle whose mark allows
+// reads through O_RDWR.
 func (s *State) ListLostUpdates() LostUpdates {
-	if s.GetValidUntil() == endedValidity {
-		return LostUpdates{}
+	updates := LostUpdates{state: s}
+	if s.GetValidUntil() == settledValidity {
+		return updates
 	}
-	updates := LostUpdates{volume: s.shared.volume}
 	for _, file := range s.ListFiles() {
 		if file.IsLocked() {
 			updates.lockedFiles = append(updates.lockedFiles, file)
@@ -109,16 +112,16 @@ func (l LostUpdates) Save(noteIdentified func()) {
 	noteIdentified()
 	for _, file := range l.files {
 		if update := updatesByOpener[file.Opener]; update.Root.Process != 0 && !isLockHolder[update.Process] {
-			update.Save(l.volume, file.Inode)
+			update.Save(l.state.shared.volume, file.Inode)
 		}
 	}
+	l.state.Settle() // Other threads can have the ids of the openers by the next call.
 }
 
 // saveUpdatesIfOrphaned saves the LostUpdates of a state whose watchdog has died with its node.
 func (s *State) saveUpdatesIfOrphaned() (isOrphaned bool) {
 	if isOrphaned = s.IsOrphaned(); isOrphaned && s.TryReclaim() {
 		s.ListLostUpdates().Save(func() {})
-		s.EndValidity() // Other threads can have the ids of the openers by the next call.
 	}
 	return isOrphaned
 }

@@ -32,7 +32,8 @@ import (
 const (
 	commonPrefix = "leasefs-mount-"
 
-	endedValidity = -1
+	// settledValidity is endedValidity once no lost update remains to be saved.
+	endedValidity, settledValidity = -1, -2
 
 	maxHandleCount = 1 << 22
 	// spareSlotCount slots beyond the highest handle have memory, for the opens between their Reserve and Add.
@@ -195,13 +196,17 @@ func (s *State) Remove() error {
 
 // ExtendValidity publishes a boot time before which no other node gets any of the node's locks. It has no effect after EndValidity.
 func (s *State) ExtendValidity(bootTime time.Duration) {
-	if previous := s.shared.validUntil.Load(); previous != endedValidity {
+	if previous := s.shared.validUntil.Load(); previous > endedValidity {
 		s.shared.validUntil.CompareAndSwap(previous, int64(bootTime))
 	}
 }
 
 // EndValidity precedes the release of all locks at a stop.
-func (s *State) EndValidity() { s.shared.validUntil.Store(endedValidity) }
+func (s *State) EndValidity() {
+	for previous := s.shared.validUntil.Load(); previous > endedValidity; previous = s.shared.validUntil.Load() {
+		s.shared.validUntil.CompareAndSwap(previous, endedValidity)
+	}
+}
 
 // GetValidUntil returns the last argument of ExtendValidity, or a time before the boot.
 func (s *State) GetValidUntil() time.Duration { return time.Duration(s.shared.validUntil.Load()) }

@@ -22,7 +22,7 @@ func (s *State) FinishLockRequest() { s.shared.lockGate.Add(^uint64(runningLockR
 // TrySupersede is for a result of ListOthers. It reports false, and has no effect, while a process may rely on a valid lock of that mount.
 // A node that has ended has none.
 func (s *State) TrySupersede() bool {
-	if s.GetValidUntil() == endedValidity || s.IsOrphaned() {
+	if s.GetValidUntil() <= endedValidity || s.IsOrphaned() {
 		s.shared.lockGate.Or(superseded)
 		return true
 	}

@@ -99,13 +99,15 @@ type Allocator struct {
 	lastUsed         time.Duration
 	// nextClaimAhead delays background claims after one has failed.
 	nextClaimAhead time.Duration
+	// published has the latest arguments of NotePublication, oldest first.
+	published []publishedChunk
 }
 
 // NewAllocator returns an allocator that owns no area yet.
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
 	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}, isOpen: func(uint64) bool { return true }}
 	a.stripes, a.skipCredit = incarnation.Writer.GetStripeMonitor(), maxSkipCredit
-	incarnation.EnableResumption(a.OwnsBlock)
+	incarnation.EnableResumption(a.IsBlockInUse)
 	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }

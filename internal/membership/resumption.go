@@ -14,19 +14,19 @@ import (
 
 // diskOwner is the disk.Owner of an incarnation.
 type diskOwner struct {
-	incarnation *Incarnation
-	ownsBlock   func(offset int64, duration time.Duration) bool
+	incarnation  *Incarnation
+	isBlockInUse func(ctx context.Context, offset int64, age time.Duration) (bool, error)
 }
 
-// EnableResumption lets the incarnation outlast a restart of its disk server. ownsBlock is disk.Owner.OwnsBlock.
-func (i *Incarnation) EnableResumption(ownsBlock func(offset int64, duration time.Duration) bool) {
+// EnableResumption lets the incarnation outlast a restart of its disk server. isBlockInUse is disk.Owner.IsBlockInUse.
+func (i *Incarnation) EnableResumption(isBlockInUse func(ctx context.Context, offset int64, age time.Duration) (bool, error)) {
 	if writer, isResumable := i.Writer.(fence.ResumableWriter); isResumable {
-		writer.SetOwner(diskOwner{i, ownsBlock})
+		writer.SetOwner(diskOwner{i, isBlockInUse})
 	}
 }
 
-func (o diskOwner) OwnsBlock(offset int64, duration time.Duration) bool {
-	return o.ownsBlock(offset, duration)
+func (o diskOwner) IsBlockInUse(ctx context.Context, offset int64, age time.Duration) (bool, error) {
+	return o.isBlockInUse(ctx, offset, age)
 }
 
 // ConfirmMembership relies on the order of each fence. One in this store follows the deletion of the alive key, and

@@ -18,13 +18,14 @@ The server agrees only if it has not switched the export yet. So an `off` needs 
   It now omits the fences that a later generation has followed, and tries the others before the stamp too.
 - **Another disk or stripe** has another label or volume ID. The node sends it nothing else, and waits for the right one.
 - **An older copy** has the right label. Generation stamps cannot reveal it: they are on one stripe, and lag behind the store whenever writes fail.
-  The client keeps a checksum of the first block of its last 64 writes to each stripe, and reads back those in areas that it has owned since. After a mismatch the incarnation ends, so that no `fsync` confirms missing blocks.
-  The last write alone would not do: it is mostly the probe block, and another node may have reused a block of a released area.
+  The client keeps a checksum of the first block of its last 64 writes to each stripe, and reads them back. A mismatch ends the incarnation if the node still has the area, or the file to which it has published that block still has it.
+  At first only areas counted, and a tester (a model) showed that a streaming writer has released those. An `fsync` that commits before the check is not held back: its blocks were durable when it started.
+  The last write alone would not do: it can be of zeros, and another node may have reused a block of a released area.
 - **A power loss** loses no acknowledged write, because each is synchronous. The others are sent again.
 
 ## Costs and limits
 
-- Each write request computes one CRC of 4 KiB.
+- Each write request computes one CRC of 4 KiB, and a node remembers its last 16,384 published chunks in 640 KiB.
 - A resume needs a quorum, and the stripes with the superblock and the stamps.
 - While a server is down, reads wait for up to two minutes, where they failed after 10 s.
 - An `off` by hand, without a fence in the store, does not outlast a restart. The node would have switched itself on again anyway, by a rejoin.

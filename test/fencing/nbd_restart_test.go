@@ -2,6 +2,7 @@ package fencing
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -74,7 +77,7 @@ func TestFencedNodeDoesNotResumeAfterARestartOfTheNBDServer(t *testing.T) {
 type scriptedOwner struct {
 	calls   chan struct{}
 	answers chan bool
-	// hasReleasedBlocks negates OwnsBlock.
+	// hasReleasedBlocks negates IsBlockInUse.
 	hasReleasedBlocks atomic.Bool
 }
 
@@ -88,7 +91,9 @@ func (o *scriptedOwner) ConfirmMembership(ctx context.Context) (isMember bool, e
 	}
 }
 
-func (o *scriptedOwner) OwnsBlock(int64, time.Duration) bool { return !o.hasReleasedBlocks.Load() }
+func (o *scriptedOwner) IsBlockInUse(context.Context, int64, time.Duration) (bool, error) {
+	return !o.hasReleasedBlocks.Load(), nil
+}
 
 // restartScenario is a client of the export "a", which has written ones at scratchOffset.
 type restartScenario struct {
@@ -179,6 +184,33 @@ func TestSessionDoesNotResumeOnAnOlderCopyOfItsDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOutputFailsAfterARollbackOfItsPublishedBlocks(t *testing.T) {
+	t.Parallel()
+	v := createNBDSite(t).createVolume("volume", 1)
+	a, b := v.startNode("a"), v.startNode("b")
+	olderCopy, err := os.ReadFile(v.servers[0].diskPath)
+	require.NoError(t, err)
+	writer := testfs.OpenInProcess(t, a.mount+"/output", unix.O_CREAT|unix.O_WRONLY)
+	writer.Require(testfs.Call{Operation: testfs.Write, Data: testfs.GenerateBytes(1, 1<<20)})
+	harness.WaitUntil(t, "the node has published the write", func() bool {
+		info, err := os.Stat(b.mount + "/output")
+		return err == nil && info.Size() == 1<<20
+	})
+	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: strings.Split(v.endpoints, ","), Volume: v.name})
+	require.NoError(t, err)
+	defer client.Close()
+	harness.WaitUntil(t, "the node has released its areas", func() bool {
+		snapshot, err := client.Read(t.Context(), kv.List(meta.ClassAreaOwner.Key()))
+		return err == nil && len(snapshot.Results[0].Pairs) == 0
+	})
+	v.stopServers()
+	testfs.Overwrite(t, v.servers[0].diskPath, 0, olderCopy)
+	v.startServers()
+	waitForLogText(t, a.Process, "older copy", 1)
+	waitForLogText(t, a.Process, "joined the volume", 2)
+	require.Equal(t, unix.EIO, writer.Run(testfs.Call{Operation: testfs.Fsync}).Errno)
 }
 
 func TestSessionWaitsWhileItsServersHaveEachOthersStripes(t *testing.T) {

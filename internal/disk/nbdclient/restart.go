@@ -30,12 +30,16 @@ import (
 type Owner interface {
 	// ConfirmMembership reports true only if no fence of the member had started before the call.
 	ConfirmMembership(ctx context.Context) (isMember bool, err error)
-	// OwnsBlock reports whether no other member could write the block at offset during the last duration.
-	OwnsBlock(offset int64, duration time.Duration) bool
+	// IsBlockInUse reports true only if no other member can have replaced the block at offset, which this one has written age ago.
+	IsBlockInUse(ctx context.Context, offset int64, age time.Duration) (bool, error)
 }
 
-// recentWriteCount is how many acknowledged writes a connection can check after a restart.
-const recentWriteCount = 64
+const (
+	// recentWriteCount is how many acknowledged writes a connection can check after a restart.
+	recentWriteCount = 64
+	// minDataOffset follows the blocks that a member rewrites each second, whose records would displace those of its data.
+	minDataOffset = 1 << 20
+)
 
 var (
 	errNoIdentity     = errors.New("the server has restarted, and its stripe has no label to check")
@@ -117,7 +121,7 @@ func (c *connection) checkIdentity(server io.ReadWriter, export exportInfo) erro
 
 // confirmAccess is steps 2 and 3. It ends l, so that resumeSession continues with step 4 or starts again.
 func (c *connection) confirmAccess(ctx context.Context, l *link, owner Owner, serverID string) {
-	err := c.checkRecentWrites(owner)
+	err := c.checkRecentWrites(ctx, owner)
 	if err == nil {
 		var isMember bool
 		if isMember, err = owner.ConfirmMembership(ctx); err == nil && !isMember {
@@ -137,16 +141,17 @@ func (c *connection) confirmAccess(ctx context.Context, l *link, owner Owner, se
 	}
 }
 
-// checkRecentWrites keeps owner from publishing blocks that a copy or a rollback of the stripe lacks.
-func (c *connection) checkRecentWrites(owner Owner) error {
+// checkRecentWrites keeps owner from finishing a file whose blocks a copy or a rollback of the stripe lacks.
+func (c *connection) checkRecentWrites(ctx context.Context, owner Owner) error {
 	for _, write := range c.listStoredWrites() {
 		block := make([]byte, min(write.length, labelBlockBytes))
-		isOwned := func() bool { return owner.OwnsBlock(write.diskOffset, wait.GetMonotonicTime()-write.startedAt) }
-		if !isOwned() {
-			continue
-		} else if err := c.sendRequest(commandRead, block, write.stripeOffset).waitForReply(); err != nil {
+		if err := c.sendRequest(commandRead, block, write.stripeOffset).waitForReply(); err != nil {
 			return err
-		} else if computeFirstChecksum(block) != write.checksum && isOwned() {
+		} else if computeFirstChecksum(block) == write.checksum {
+			continue
+		} else if isInUse, err := owner.IsBlockInUse(ctx, write.diskOffset, wait.GetMonotonicTime()-write.startedAt); err != nil {
+			return err
+		} else if isInUse {
 			return fmt.Errorf("%w, which lacks the acknowledged write at offset %d", errWriteLost, write.stripeOffset)
 		}
 	}
@@ -173,6 +178,9 @@ func (c *connection) listStoredWrites() (stored []writeRecord) {
 
 // recordWrite requires mutex. A failed write leaves its range undefined, so it ends the records.
 func (c *connection) recordWrite(write writeRecord, isStored bool) {
+	if write.diskOffset < minDataOffset {
+		return
+	}
 	c.recentWrites[c.writeCount%recentWriteCount] = write
 	if c.writeCount++; !isStored {
 		c.writeCount = 0

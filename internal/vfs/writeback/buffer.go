@@ -347,6 +347,7 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 		for _, chunk := range b.chunks[first:end] {
 			replaced := &extentBlock[chunk.index%meta.ChunksPerExtentBlock]
 			if chunk.isStaged || chunk.stored.IsHole() {
+				b.storage.Allocator.NotePublication(b.Record.Number, chunk.index, chunk.stored)
 				if allocated = append(allocated, chunk.stored); !replaced.IsHole() {
 					freed = append(freed, *replaced)
 				}

@@ -51,7 +51,10 @@ func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
 		if state, err = openState(paths[index]); state == nil {
 			continue
 		} else if state.shared.volume == volume && state.IsOrphaned() && state.TryReclaim() {
-			err = visit(state)
+			// ListOthers may skip a state whose validity has ended.
+			if err = visit(state); err == nil && state.GetValidUntil() == endedValidity && len(state.ListLockedFiles()) == 0 {
+				err = state.Remove()
+			}
 		}
 		err = errors.Join(err, state.unmap())
 	}

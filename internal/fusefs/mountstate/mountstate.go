@@ -122,8 +122,11 @@ func (s *State) SetReadOnly(isReadOnly bool) { s.shared.isReadOnly.Store(isReadO
 // IsReadOnly returns the argument of SetReadOnly.
 func (s *State) IsReadOnly() bool { return s.shared.isReadOnly.Load() }
 
+// maxRescannedSlotCount bounds the cost of a state that waits for a mount of its own volume or mount point, which may never come.
+const maxRescannedSlotCount = 1024
+
 // ListOthers returns the states of the earlier mounts at mountPoint. It removes those of all mount points that are orphaned and have no locks,
-// after it has saved their lost updates.
+// after it has saved their lost updates. It reads a large state of another mount point only until then.
 func ListOthers(mountPoint string) (states []*State, _ error) {
 	paths, err := listPaths()
 	if err != nil {
@@ -136,9 +139,11 @@ func ListOthers(mountPoint string) (states []*State, _ error) {
 		} else if state == nil {
 			continue
 		}
-		if isObsolete := state.saveUpdatesIfOrphaned() && len(state.ListLockedFiles()) == 0; isObsolete {
+		isPredecessor := strings.HasPrefix(filepath.Base(path), getNamePrefix(mountPoint))
+		isSkipped := !isPredecessor && state.GetValidUntil() == endedValidity && state.shared.slotCount.Load() > maxRescannedSlotCount
+		if isObsolete := !isSkipped && state.saveUpdatesIfOrphaned() && len(state.ListLockedFiles()) == 0; isObsolete {
 			err = state.Remove()
-		} else if strings.HasPrefix(filepath.Base(path), getNamePrefix(mountPoint)) {
+		} else if isPredecessor {
 			states = append(states, state)
 			continue
 		}

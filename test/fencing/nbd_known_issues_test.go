@@ -6,13 +6,14 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -66,11 +67,17 @@ func TestOutputSurvivesARefusedNBDConnection(t *testing.T) {
 func TestIdleNodeStopsWithoutItsNBDServer(t *testing.T) {
 	t.Parallel()
 	v := createNBDSite(t).createVolume("volume", 1)
-	node := v.startNode("a")
+	metricsAddress := harness.AllocateAddress(t)
+	node := v.startNode("a", "--metrics-listen", metricsAddress)
 	v.stopServers()
-	time.Sleep(2 * time.Second) // The node's periodic write is pending.
+	harness.WaitUntil(t, "the node's periodic write is pending", func() bool {
+		_, err := monitoring.Fetch(t.Context(), metricsAddress, "/health")
+		return err != nil && strings.Contains(err.Error(), "disk requests have been stalled")
+	})
 	require.NoError(t, node.Signal(unix.SIGTERM))
 	harness.WaitUntil(t, "the node has exited", func() bool { return !node.IsAlive() })
+	// This is the error of exit code 1. It names the timeout, which a slow host does not change.
+	require.Regexp(t, `(?m)^leasefs: .*leave the volume: the disk has not answered for 10s`, node.ReadLog())
 	v.startServers()
 	testfs.WriteFile(t, v.startNode("a").mount+"/file", "content")
 }

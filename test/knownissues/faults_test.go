@@ -81,7 +81,7 @@ func TestCallThatStartsAfterAFenceWaitsForTheRejoin(t *testing.T) {
 	node.Resume()
 	c.waitForPausePoint(hook.DuringHolderSearch)
 	caller.Start(testfs.Call{Operation: testfs.Stat, Path: c.GetMount(0, "input")})
-	result, hasReturned := caller.PollResult(hangTimeout)
+	result, hasReturned := caller.PollResult(2 * hangTimeout)
 	if removeHook(); !hasReturned {
 		result = caller.WaitResult()
 	}

@@ -47,7 +47,8 @@ A resync that gets no inode's mutex within 3 s ends the incarnation too: the hol
 
 The simulation's ordinary seeds rarely skip a shared lock: with a resync that kept its locks, 600 of them passed. So `TestSkipSeeds` has a node that mostly reads, and is silent for 6 to 9 s
 again and again. It found that defect in 5 of its first 61 seeds. While those silences had no end, 899 of 900 seeds passed. In the other, a plain read of the store was still being repeated after 120 s,
-although its node committed between the silences; its attempts appear to have fallen into them. So a round now has silences for its first minute only.
+although its node committed between the silences. A trace of that seed showed that an injected fault had dropped the request or the reply of each of its 14 attempts, whose timeouts had grown to 10 s.
+The check for hangs assumes that faults end, so a round now has silences for its first minute only.
 
 The first tests in `vfs` cut off only the follower's requests. Its watch still reported the recall, so it had begun the release before the skip, and the resync had nothing to do.
 

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -20,10 +21,19 @@ func TestStarvedSeekReturnsNoRaisedSize(t *testing.T) {
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 1})
 	c.startBusyLoopServer()
+	end, err := seekBeforeACrash(c)
+	for attempt := 0; attempt < 5 && errors.Is(err, unix.ENOTCONN); attempt++ { // The kill has preceded the reply.
+		end, err = seekBeforeACrash(c)
+	}
+	require.NoError(t, err)
+	require.EqualValues(t, len("content"), end)
+}
+
+func seekBeforeACrash(c *cluster) (end int64, _ error) {
+	t := c.t
 	a, name := c.nodes[0], newFileName()
 	testfs.WriteFile(t, a.getPath(name), "content")
 	file := testfs.OpenFile(t, a.getPath(name), os.O_RDONLY)
-	var end int64
 	seekAllowed := make(chan struct{})
 	seek, starveFor := c.startStarvableCall(func() (err error) {
 		<-seekAllowed
@@ -37,11 +47,8 @@ func TestStarvedSeekReturnsNoRaisedSize(t *testing.T) {
 	starveFor(2 * time.Second)
 	unset()
 	require.NoError(t, a.kill())
-	if err := seek.wait(); err == nil {
-		require.EqualValues(t, len("content"), end)
-	} else {
-		require.ErrorIs(t, err, unix.ENOTCONN)
-	}
+	seekErr := seek.wait()
 	_ = file.Close() // The node has ended.
 	require.NoError(t, c.recoverAll())
+	return end, seekErr
 }

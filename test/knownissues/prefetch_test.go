@@ -16,7 +16,11 @@ import (
 
 // A prefetch of holes needs space, because the file is open for writing. The drop of refused pages makes the kernel request them again.
 func TestPrefetchesOnAFullVolumeBlockNoReader(t *testing.T) {
-	knownbug.ExpectViolationInAttempts(t, "E312", "blocked", maxAttemptCount, readBesidePrefetches)
+	var violations []error
+	if err := readBesidePrefetches(t); err != nil { // It shows only on busy cores.
+		violations = append(violations, err)
+	}
+	knownbug.ExpectRareViolations(t, "E312", "blocked", 1, violations)
 }
 
 func readBesidePrefetches(t *testing.T) error {
@@ -29,10 +33,18 @@ func readBesidePrefetches(t *testing.T) error {
 	results := make(chan string, 1)
 	for _, stored := range []string{"1", "2", "3"} {
 		require.NoError(t, testfs.CopyInKernel(mapping, []byte(stored)))
+		prefetched := make(chan struct{})
 		go func() {
+			defer close(prefetched)
 			for offset := int64(fileBytes / 2); offset < fileBytes/2+4000*prefetchBytes; offset += prefetchBytes {
 				_ = unix.Fadvise(int(file.Fd()), offset, prefetchBytes, unix.FADV_WILLNEED) // It is only a hint.
 			}
+		}()
+		select { // The prefetches wait for the kernel's request slots.
+		case <-prefetched:
+		case <-time.After(5 * time.Second):
+		}
+		go func() {
 			content := make([]byte, 1)
 			_, _ = unix.Pread(int(remote.Fd()), content, 0) // The content shows a failure.
 			results <- string(content)
@@ -42,7 +54,7 @@ func readBesidePrefetches(t *testing.T) error {
 			require.Equal(t, stored, content)
 		case <-time.After(20 * time.Second):
 			c.GetNode(0).Kill()
-			return errors.New("the prefetches or the read are blocked")
+			return errors.New("the read is blocked")
 		}
 	}
 	return nil

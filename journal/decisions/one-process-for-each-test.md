@@ -65,5 +65,8 @@ so work at a low priority does harm: it keeps every CPU busy, and the host ignor
 | Steal time in cores | 0.02 | 0.1 | 0.7 | 3.2 | 7.5 |
 | Longest stop of a loop | 3 ms | 11 ms | 18 ms | 70 ms | 126 ms |
 
-So the guests and linters now end before the other tests start, the simulations run last and one at a time, and the budget grows from 8 cores only while steal time is under 10%.
+So the guests and linters now end before the other tests start, the simulations run last and one at a time, and the budget grows from 10 cores only while steal time is under 20% of the busy time.
 The timeout for a hung guest went from 15 to 30 minutes of the host's time; the tests inside count instructions, and keep their limits.
+
+The first limits were 8 cores and 10%. They took over 20 minutes on a moderately contended host, too close to CI's 90 on a bad one. Tests that wake often get steal time at any load: it was 44% for minutes
+with 8 cores, and the random fault tests passed meanwhile.

@@ -16,11 +16,9 @@ import (
 
 // A prefetch of holes needs space, because the file is open for writing. The drop of refused pages makes the kernel request them again.
 func TestPrefetchesOnAFullVolumeBlockNoReader(t *testing.T) {
-	var violations []error
-	if err := readBesidePrefetches(t); err != nil { // It shows only on busy cores.
-		violations = append(violations, err)
+	if violation := readBesidePrefetches(t); violation != nil { // It shows only on busy cores.
+		knownbug.ExpectViolation(t, "E312", "blocked", violation)
 	}
-	knownbug.ExpectRareViolations(t, "E312", "blocked", 1, violations)
 }
 
 func readBesidePrefetches(t *testing.T) error {
@@ -30,14 +28,14 @@ func readBesidePrefetches(t *testing.T) error {
 	testfs.WriteAt(t, file, 0, "0")
 	require.NoError(t, file.Truncate(fileBytes))
 	mapping, remote := testfs.MapFile(t, file, 1, unix.MAP_SHARED), testfs.OpenFile(t, c.GetMount(1, "file"), os.O_RDONLY)
-	results := make(chan string, 1)
+	descriptor, remoteDescriptor, results := int(file.Fd()), int(remote.Fd()), make(chan string, 1)
 	for _, stored := range []string{"1", "2", "3"} {
 		require.NoError(t, testfs.CopyInKernel(mapping, []byte(stored)))
 		prefetched := make(chan struct{})
 		go func() {
 			defer close(prefetched)
 			for offset := int64(fileBytes / 2); offset < fileBytes/2+4000*prefetchBytes; offset += prefetchBytes {
-				_ = unix.Fadvise(int(file.Fd()), offset, prefetchBytes, unix.FADV_WILLNEED) // It is only a hint.
+				_ = unix.Fadvise(descriptor, offset, prefetchBytes, unix.FADV_WILLNEED) // It is only a hint.
 			}
 		}()
 		select { // The prefetches wait for the kernel's request slots.
@@ -46,7 +44,7 @@ func readBesidePrefetches(t *testing.T) error {
 		}
 		go func() {
 			content := make([]byte, 1)
-			_, _ = unix.Pread(int(remote.Fd()), content, 0) // The content shows a failure.
+			_, _ = unix.Pread(remoteDescriptor, content, 0) // The content shows a failure.
 			results <- string(content)
 		}()
 		select {

@@ -10,9 +10,9 @@ import (
 const (
 	budgetInterval = 2 * time.Second
 	// maxStealRatio is the steal time for each unit of busy time above which the budget shrinks.
-	maxStealRatio = 0.1
+	maxStealRatio = 0.2
 	// minBudgetCores is the first budget, and bounds the duration of a run on a host whose steal time does not depend on this machine's load.
-	minBudgetCores = 8
+	minBudgetCores = 10
 	// shrinkShare and growthShare are the steps in each budgetInterval, as shares of the highest budget.
 	shrinkShare, growthShare = 0.05, 0.02
 )

@@ -57,7 +57,7 @@ func TestBudgetFollowsStealTime(t *testing.T) {
 			}
 			return cores
 		}
-		require.Equal(t, []float64{20, 8, 20}, []float64{runForTwoMinutes(0.05), runForTwoMinutes(1), runForTwoMinutes(0)})
+		require.Equal(t, []float64{20, 10, 20}, []float64{runForTwoMinutes(0.05), runForTwoMinutes(1), runForTwoMinutes(0)})
 	})
 }
 

@@ -185,6 +185,8 @@ type peerProxy struct {
 	// byteLimit, if not 0, stalls a connection that has carried that many bytes.
 	byteLimit  int
 	stallCount int
+	// stalledLogName, if not "", stalls the connections that carry the appends of that replica.
+	stalledLogName string
 	// snapshotDelay precedes each piece of a snapshot, and snapshotPieceCount counts those.
 	snapshotDelay      time.Duration
 	snapshotPieceCount int
@@ -241,7 +243,8 @@ func (proxy *peerProxy) forwardConnection(source net.Conn, target string) {
 		}
 		proxy.mutex.Lock()
 		isBlocked := proxy.blockedName == "*" || strings.Contains(hello, fmt.Sprintf(`"Name":%q`, proxy.blockedName))
-		isStalled := proxy.byteLimit != 0 && total > proxy.byteLimit
+		isStalled := proxy.byteLimit != 0 && total > proxy.byteLimit ||
+			strings.Contains(hello, `"Purpose":"log"`) && strings.Contains(hello, fmt.Sprintf(`"Name":%q`, proxy.stalledLogName))
 		if isStalled {
 			proxy.stallCount++
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,8 +22,10 @@ import (
 const (
 	// outageDuration is several election timeouts.
 	outageDuration = 6 * time.Second
-	// recoveryTimeout is far above the time in which a client gets an answer again.
-	recoveryTimeout = 30 * time.Second
+	// restartTimeout is far above the time in which a restarted replica stores entries again.
+	restartTimeout = 30 * time.Second
+	// maxAttemptCount allows for elections among starved replicas, which end these outages too.
+	maxAttemptCount = 12
 )
 
 // putPeriodically stands for the commits of idle nodes, until the test ends.
@@ -37,16 +40,45 @@ func (replica *testReplica) putPeriodically(t *testing.T) {
 	}()
 }
 
+// repeatUntilConclusive runs attempt in a subtest until that reports true.
+func repeatUntilConclusive(t *testing.T, attempt func(*testing.T) bool) {
+	for count, isConclusive := 0, false; !isConclusive && !t.Failed(); count++ {
+		require.Less(t, count, maxAttemptCount, "an unrelated election has ended each attempt")
+		t.Run("attempt", func(t *testing.T) { isConclusive = attempt(t) })
+	}
+}
+
+// requireLeaderIsReplaced requires that the leader gives up its role for reason after startFault.
+func requireLeaderIsReplaced(t *testing.T, reason string, startFault func(leader *testReplica, followers []*testReplica)) {
+	repeatUntilConclusive(t, func(t *testing.T) bool {
+		cluster := startCluster(t, 3)
+		client := connectClient(t, cluster.listEndpoints())
+		leader, followers := cluster.findRoles()
+		leader.putPeriodically(t)
+		startFault(leader, followers)
+		time.Sleep(3 * time.Second) // The leader's lease expires.
+		_, err := readKeyWithin(t, client, outageDuration)
+		require.NoError(t, err)
+		return strings.Contains(leader.process.ReadLog(), reason)
+	})
+}
+
 func TestLeaderWithAnUnreachablePeerPortIsReplaced(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3)
-	client := connectClient(t, cluster.listEndpoints())
-	leader, _ := cluster.findRoles()
-	leader.putPeriodically(t)
-	leader.proxy.configure(func() { leader.proxy.byteLimit = 1 })
-	time.Sleep(3 * time.Second) // The leader's lease expires.
-	_, err := readKeyWithin(t, client, recoveryTimeout)
-	require.NoError(t, err)
+	requireLeaderIsReplaced(t, "no majority answers its heartbeats", func(leader *testReplica, _ []*testReplica) {
+		leader.proxy.configure(func() { leader.proxy.byteLimit = 1 })
+	})
+}
+
+// Its heartbeats are small, and arrive.
+func TestLeaderWhoseEntriesDoNotArriveIsReplaced(t *testing.T) {
+	t.Parallel()
+	requireLeaderIsReplaced(t, "its entries do not reach", func(leader *testReplica, followers []*testReplica) {
+		for _, follower := range followers {
+			follower.proxy.configure(func() { follower.proxy.stalledLogName = leader.name })
+		}
+		time.Sleep(2 * time.Second) // The lease outlasts the last commit.
+	})
 }
 
 // freezeFollower starts three replicas, and returns once the disk of one follower has hung for several seconds.
@@ -78,19 +110,21 @@ func TestLeaderThatCannotCommitIsUnhealthy(t *testing.T) {
 	cluster, follower, metricsAddresses := freezeFollower(t)
 	client := connectClient(t, cluster.listEndpoints())
 	follower.process.Kill()
-	for replica, address := range metricsAddresses {
-		harness.WaitUntil(t, replica.name+" reports the outage", func() bool {
+	require.Eventually(t, func() bool {
+		for _, address := range metricsAddresses {
 			_, err := monitoring.Fetch(t.Context(), address, "/health")
-			metrics, _ := monitoring.Fetch(t.Context(), address, "/metrics")
-			return err != nil && !bytes.Contains(metrics, []byte("\nleasefs_store_is_leader 1"))
-		})
-	}
+			if metrics, _ := monitoring.Fetch(t.Context(), address, "/metrics"); err == nil || bytes.Contains(metrics, []byte("\nleasefs_store_is_leader 1")) {
+				return false
+			}
+		}
+		return true
+	}, 2*outageDuration, 100*time.Millisecond, "a replica reports success, although no commit can succeed")
 	harness.WaitUntil(t, "reads block", func() bool {
 		_, err := readKeyWithin(t, client, time.Second)
 		return err != nil
 	})
 	cluster.startReplica(follower)
-	_, err := readKeyWithin(t, client, recoveryTimeout)
+	_, err := readKeyWithin(t, client, restartTimeout)
 	require.NoError(t, err)
 }
 
@@ -126,11 +160,16 @@ func startStatefulFirewall(t *testing.T, target string) (address string, block f
 
 func TestClientLeavesALeaderThatAcceptsNoNewConnection(t *testing.T) {
 	t.Parallel()
-	leader, followers := startCluster(t, 3).findRoles()
-	address, block := startStatefulFirewall(t, leader.clientAddress)
-	client := connectClient(t, []string{address, followers[0].clientAddress, followers[1].clientAddress})
-	time.Sleep(time.Second) // The client opens its frame connection.
-	block()
-	_, err := readKeyWithin(t, client, recoveryTimeout)
-	require.NoError(t, err)
+	repeatUntilConclusive(t, func(t *testing.T) bool {
+		leader, followers := startCluster(t, 3).findRoles()
+		before, beforeErr := leader.getStatus()
+		address, block := startStatefulFirewall(t, leader.clientAddress)
+		client := connectClient(t, []string{address, followers[0].clientAddress, followers[1].clientAddress})
+		time.Sleep(time.Second) // The client opens its frame connection.
+		block()
+		_, err := readKeyWithin(t, client, outageDuration)
+		require.NoError(t, err)
+		after, afterErr := leader.getStatus()
+		return beforeErr == nil && afterErr == nil && before.Leader == before.Header.MemberId && after.RaftTerm == before.RaftTerm
+	})
 }

@@ -6,7 +6,8 @@
 |---|---|---|---|
 | A leader whose peer port was unreachable kept its role without a lease | Responses to appends return on its own connection, and satisfy Raft's `CheckQuorum`. Those to heartbeats do not | It gives up its term after 1 s without a majority's answer | `TestLeaderWithAnUnreachablePeerPortIsReplaced` |
 | With one replica down and another's disk hung, nothing reported a fault, and a killed caller could not exit | That follower answered heartbeats, so reads continued | After 2 s without a commit the leader stops extending its lease. `/health`, `status` and `leasefs_store_is_leader` report that, and a hung log write | `TestLeaderThatCannotCommitIsUnhealthy` |
-| `member remove` counted that follower | The same | The remaining majority must store a new entry within 3 s | `TestRemovalBesideAHungDiskIsRefused` |
+| A leader whose link dropped large packets kept its role. A tester of the previous fix found that | That fix assumed that no other replica could commit either | Heartbeat responses tell whether a follower is idle. The leader gives up its term if an idle majority has stored nothing for 2 s | `TestLeaderWhoseEntriesDoNotArriveIsReplaced` |
+| `member remove` counted a follower with a hung disk | It answered heartbeats | The remaining majority must store a new entry within 3 s | `TestRemovalBesideAHungDiskIsRefused` |
 | A node stayed with a leader to which it could not connect | Its probes used an established connection | An endpoint whose last dial has failed comes last, until a dial in the background succeeds | `TestClientLeavesALeaderThatAcceptsNoNewConnection` |
 | An election expired a lease that had just been renewed | The new leader took the deadline from an earlier report | It inherits only the age that it reports. The lease expires a whole TTL after the election | `TestElectionKeepsTheDeadlineOfARenewedLease` |
 

@@ -172,7 +172,7 @@ func TestReloadDoesNotStallAWriteFromAMapping(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "python3")
 	n := startReloadedNode(t)
-	testfs.RunScript(t, n.other, "head -c 16M /dev/zero > input")
+	testfs.RunScript(t, n.other, "head -c 4M /dev/zero > input")
 	shell := testfs.StartShell(t, n.mount, `
 import mmap, os, time
 longest, source, output = 0, os.open("input", os.O_RDONLY), os.open("output", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
@@ -189,7 +189,7 @@ print("stalled" if longest > 19 else "done")`)
 	for range 2 {
 		harness.WaitUntil(t, "a write", func() bool {
 			status, err := os.Stat(n.mount + "/output")
-			return err == nil && status.Size() > 0 && status.Size() < 8<<20
+			return err == nil && status.Size() > 0 && status.Size() < 4<<20
 		})
 		n.reload()
 	}

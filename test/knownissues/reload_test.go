@@ -46,7 +46,7 @@ func TestPausedSuccessorDelaysOtherNodesOnlyUntilItsFence(t *testing.T) {
 	reload := harness.StartProcess(t, nil, "reload", c.GetMount(0))
 	c.waitForPausePoint(hook.AfterSuccessorJoin)
 	writer.Start(newWriteCall("second\n"))
-	violation := checkReturn(writer)
-	reload.WaitForExit() // The old process has killed the new one.
-	require.NoError(t, violation)
+	require.Zero(t, writer.WaitResult().Errno)
+	reload.WaitForExit()
+	require.Contains(t, reload.ReadLog(), "has been stopped for 2s") // Otherwise the write has waited for the timeout of the join.
 }

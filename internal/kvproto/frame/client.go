@@ -57,10 +57,18 @@ func (c *Client) Call(ctx context.Context, request Message, timeout time.Duratio
 	}
 }
 
+// recordDial takes ErrUnsupported for a success, because the caller then reaches the server in another protocol.
+func (c *Client) recordDial(ctx context.Context, err error) {
+	if errors.Is(err, ErrUnsupported) {
+		err = nil
+	}
+	c.LastDial.Record(ctx, err)
+}
+
 // Redial updates LastDial, with a connection that it closes again.
 func (c *Client) Redial(ctx context.Context) {
 	stream, err := c.dialStream(ctx)
-	if c.LastDial.Record(ctx, err); err == nil {
+	if c.recordDial(ctx, err); err == nil {
 		newClientConnection(stream).retire()
 	}
 }
@@ -82,7 +90,7 @@ func (c *Client) replaceConnection(ctx context.Context, retired *clientConnectio
 		return errAborted
 	}
 	stream, err := c.dialStream(ctx)
-	if c.LastDial.Record(ctx, err); err != nil {
+	if c.recordDial(ctx, err); err != nil {
 		return err
 	}
 	if c.connection.Store(newClientConnection(stream)); c.isClosed.Load() {

@@ -150,6 +150,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	case raftpb.MsgHeartbeatResp:
 		replica.attachReport(message)
+		replica.reportIdleness(message)
 	default:
 	}
 	replica.queueMessage(link, message)
@@ -184,6 +185,7 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		replica.recordHeartbeatResponse(message)
 		replica.recordReport(message)
+		replica.recordIdleness(message)
 		message.Context = nil
 	default:
 	}

@@ -78,6 +78,20 @@ It also marked the `-shm` file of an open SQLite transaction at a clean stop. SQ
 A model tester found three more. The close of any other handle finished a creating one, also that of a coordinator whose first worker had ended.
 A link, and a rename beside a worker that had written, confirmed a close. And a BAM file with its end marker became an output again at the exit of samtools.
 
+## Fault runs
+
+`fault_matrix.py` ran once for each row at dfc7b1d6, with 3 nodes and one fault. No run had a violation or an accepted partial file.
+A copy of the script tolerated the killed lock holders, gave up on an unreadable output after 15 s, and could run its jobs as a user.
+
+| Fault | Marked files, jobs as root | As a user |
+|---|---|---|
+| A killed node | 21 | 23 |
+| A stopped node | 22 | 22 |
+| A full volume | 0 | 89 |
+| A node cut off for 10 s | 0, without a fence | Not run |
+| A node paused for 10 s | Not run | 0, without a fence |
+| Disk errors for 14 s | Not run | 0 |
+
 ## What remains
 
 Each false mark has a twin that sends the same requests and must be marked, unless its row says otherwise.

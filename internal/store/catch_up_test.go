@@ -116,6 +116,15 @@ func TestLogIsReleasedWhileNoReplicaIsDown(t *testing.T) {
 // The leader learns of the end of the transfer before it gets the follower's response to the snapshot.
 func TestLateResponseToASnapshotStartsNoSecondTransfer(t *testing.T) {
 	t.Parallel()
+	const maxAttemptCount = 4
+	for attempt, isChecked := 0, false; !isChecked && !t.Failed(); attempt++ {
+		require.Less(t, attempt, maxAttemptCount, "an election has interrupted each transfer")
+		t.Run(fmt.Sprint(attempt), func(t *testing.T) { isChecked = tryCheckLateResponse(t) })
+	}
+}
+
+// tryCheckLateResponse reports false after an election, whose winner sends a snapshot of its own.
+func tryCheckLateResponse(t *testing.T) bool {
 	cluster := startCluster(t, 3, stressEnvironment...)
 	_, followers := cluster.findRoles()
 	receiver, endpoint := followers[0], followers[1]
@@ -134,17 +143,25 @@ func TestLateResponseToASnapshotStartsNoSecondTransfer(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the snapshot's files are being sent", func() bool { return countPieces() > 3 })
 	leader, _ := cluster.findRoles()
+	countLines := func(text string) int { return strings.Count(leader.process.ReadLog(), text) }
+	initialChangeCount := countLines("leader changed")
+	hasNewTerm := func() bool { return countLines("leader changed") > initialChangeCount }
 	endpoint.putKey(t, "during", "")
 	time.Sleep(time.Second) // A checkpoint drops the entries before the snapshot.
 	receiver.proxy.appendResponses.Lock()
 	resumeResponses := sync.OnceFunc(receiver.proxy.appendResponses.Unlock)
 	defer resumeResponses()
 	receiver.proxy.configure(func() { receiver.proxy.snapshotDelay = 0 })
-	harness.WaitUntil(t, "the end of the transfer", func() bool { return strings.Contains(leader.process.ReadLog(), "snapshot sent") })
+	harness.WaitUntil(t, "the end of the transfer", func() bool { return countLines("snapshot sent") > 0 || hasNewTerm() })
 	time.Sleep(time.Second) // The responses to heartbeats make the leader probe.
 	resumeResponses()
 
 	cluster.waitUntilHealthy()
 	cluster.requireEqualStates()
-	require.Equal(t, 1, strings.Count(leader.process.ReadLog(), "snapshot sent"))
+	transferCount := countLines("snapshot sent")
+	if hasNewTerm() {
+		return false
+	}
+	require.Equal(t, 1, transferCount)
+	return true
 }

@@ -69,6 +69,7 @@ func TestSafetyMechanisms(t *testing.T) {
 
 			_, err := c.setHook(nil, removal, "")
 			require.NoError(t, err)
+			compactedWatchCount.Store(0)
 			// On a busy machine, a scenario can miss the short time in which the stale state is visible.
 			err = runUntil("a violation", func(err error) bool { return err != nil })
 			require.ErrorIs(t, err, errViolation)

@@ -24,14 +24,16 @@ type sqliteTransaction struct {
 	writer, reader *testfs.Interpreter
 }
 
-func startSQLiteTransaction(t *testing.T, statements string) sqliteTransaction {
+func startSQLiteTransaction(t *testing.T, scripts ...string) sqliteTransaction {
 	testfs.SkipWithoutPrograms(t, "sqlite3")
 	c := startCluster(t, clusterOptions{nodeCount: 2, diskSize: 64 << 20})
 	writer := testfs.StartSQLite(t, c.nodes[0].getPath("test.db"))
 	require.Equal(t, "wal", writer.Execute("PRAGMA journal_mode = WAL; CREATE TABLE results (name, value);"))
 	reader := testfs.StartSQLite(t, c.nodes[1].getPath("test.db"))
 	require.Equal(t, "0", reader.Execute("SELECT count(*) FROM results;"))
-	require.Equal(t, "started", writer.Execute(".output /dev/null\n"+statements+"\n.output\nSELECT 'started';"))
+	for _, statements := range scripts {
+		require.Equal(t, "started", writer.Execute(".output /dev/null\n"+statements+"\n.output\nSELECT 'started';"))
+	}
 	return sqliteTransaction{c, writer, reader}
 }
 

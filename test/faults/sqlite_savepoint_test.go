@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,16 +16,16 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// Before 3.50.2, SQLite commits the frames of the row "saved" without checksums. The 4,200 rows before it fill the first
-// segment of the index.
-const commitAfterSavepoint = `PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = 10;
-	INSERT INTO results SELECT 'padding', randomblob(3000) FROM generate_series(1, 4200);
-	BEGIN; SAVEPOINT batch; INSERT INTO results SELECT 'abandoned', randomblob(3000) FROM generate_series(1, 200);
+// Before 3.50.2, SQLite commits the frames of the row "saved" without checksums.
+const commitAfterSavepoint = `BEGIN; SAVEPOINT batch; INSERT INTO results SELECT 'abandoned', randomblob(3000) FROM generate_series(1, 200);
 	UPDATE results SET value = randomblob(3000) WHERE rowid BETWEEN 4250 AND 4350; ROLLBACK TO batch;
 	INSERT INTO results VALUES ('saved', 0); COMMIT; INSERT INTO results VALUES ('saved', 1);`
 
 func startSQLiteAfterSavepoint(t *testing.T, statements string) sqliteTransaction {
-	s := startSQLiteTransaction(t, commitAfterSavepoint+statements)
+	// These 4,200 rows fill the first segment of the index. Each script has its own timeout.
+	padding := slices.Repeat([]string{"INSERT INTO results SELECT 'padding', randomblob(3000) FROM generate_series(1, 300);"}, 14)
+	s := startSQLiteTransaction(t, slices.Concat(
+		[]string{"PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = 10; BEGIN;"}, padding, []string{"COMMIT;", commitAfterSavepoint + statements})...)
 	log, err := readFile(s.nodes[1].getPath("test.db-wal"))
 	require.NoError(t, err)
 	const logHeaderBytes, frameBytes, saltOffset = 32, 24 + 4096, 8

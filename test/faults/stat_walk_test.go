@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -35,11 +36,16 @@ func TestStatReadsOnlyTheTimesOfItsLastComponent(t *testing.T) {
 		timeKeys = append(timeKeys, meta.ClassDirectoryTime.Key(testfs.GetStat(t, getPath(writer, level)).Ino))
 	}
 	var readLevels atomic.Uint32 // It has a bit for each level.
+	var ancestorRequestCount atomic.Int32
 	defer reader.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		for level, key := range timeKeys {
 			if !proxy.HasWrite(request) && mentionsName(request, key) {
 				readLevels.Or(1 << level)
 			}
+		}
+		// The number of the root is too short to search for.
+		if slices.ContainsFunc(timeKeys[1:depth], func(key string) bool { return mentionsName(request, key[1:]) }) {
+			ancestorRequestCount.Add(1)
 		}
 		return send(ctx)
 	})()
@@ -49,12 +55,13 @@ func TestStatReadsOnlyTheTimesOfItsLastComponent(t *testing.T) {
 			require.NoError(t, os.Symlink("target", fmt.Sprint(getPath(writer, level), "/link", round)))
 		}
 		readLevels.Store(0)
+		ancestorRequestCount.Store(0)
 		deepest := testfs.GetStat(t, getPath(reader, depth))
-		levels := readLevels.Load()
+		levels, requestCount := readLevels.Load(), ancestorRequestCount.Load()
 		require.Equal(t, testfs.GetStat(t, getPath(writer, depth)).Mtim, deepest.Mtim)
-		if results = append(results, fmt.Sprintf("%09b", levels)); levels == 1<<depth {
+		if results = append(results, fmt.Sprintf("%09b:%d", levels, requestCount)); levels == 1<<depth && requestCount < depth-1 {
 			return
 		}
 	}
-	require.Fail(t, "each stat has read the times of an ancestor", "levels of each round: %v", results)
+	require.Fail(t, "each stat has read the times of an ancestor, or made a request for each", "levels and requests of each round: %v", results)
 }

@@ -22,6 +22,7 @@ type Interpreter struct {
 	command      *exec.Cmd
 	printCommand string
 	input        io.Writer
+	output       *os.File
 	lines        *bufio.Scanner
 }
 
@@ -47,37 +48,14 @@ func startInterpreter(t testing.TB, printCommand string, command *exec.Cmd) *Int
 	require.NoError(t, errors.Join(err, command.Start()))
 	// The cleanup does not wait, because the exit blocks while a failed test has left a node paused.
 	t.Cleanup(func() { _, _ = command.Process.Kill(), output.Close() })
-	return &Interpreter{t, command, printCommand, input, bufio.NewScanner(progressReader{output, command.Process.Pid})}
-}
-
-// progressReader reads the output of a process. It times out once that has made no read or write call for Timeout.
-type progressReader struct {
-	output *os.File
-	pid    int
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	for {
-		initialCounters := r.readCounters()
-		if err := r.output.SetReadDeadline(time.Now().Add(Timeout)); err != nil {
-			return 0, err
-		} else if length, err := r.output.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) || r.readCounters() == initialCounters {
-			return length, err
-		}
-	}
-}
-
-// readCounters returns "" after the exit of the process.
-func (r progressReader) readCounters() string {
-	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/io", r.pid))
-	return string(counters)
+	return &Interpreter{t, command, printCommand, input, output, bufio.NewScanner(output)}
 }
 
 // Execute returns the standard output and error of script, without the last newline. It also returns if the program exits.
 func (i *Interpreter) Execute(script string) string {
 	i.t.Helper()
 	_, err := fmt.Fprintf(i.input, "%s\n%s %s\n", script, i.printCommand, endMarker)
-	require.NoError(i.t, err)
+	require.NoError(i.t, errors.Join(err, i.output.SetReadDeadline(time.Now().Add(Timeout))))
 	var lines []string
 	for i.lines.Scan() && i.lines.Text() != endMarker {
 		lines = append(lines, i.lines.Text())

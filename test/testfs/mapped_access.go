@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -28,11 +29,21 @@ func CopyInKernel(destination, source []byte) error {
 // RunWithTimeout is Run for a case that can deadlock in the kernel. After Timeout it fails the case and kills
 // the nodes, which ends every blocked call.
 func (s *Suite) RunWithTimeout(name string, testCase func(t *testing.T, a, b string)) {
-	s.RunWithRoundTimeout(name, func(t *testing.T, a, b string, _ func()) { testCase(t, a, b) })
+	s.runWithRestartableTimeout(name, func(t *testing.T, a, b string, _ func()) { testCase(t, a, b) })
 }
 
-// RunWithRoundTimeout is RunWithTimeout for a case with a fixed number of rounds. Each call of startRound restarts the timeout.
+// RunWithRoundTimeout is RunWithTimeout for a case with a fixed number of rounds. Each call of startRound restarts the timeout,
+// and all rounds together must end within Timeout on a ControlClock.
 func (s *Suite) RunWithRoundTimeout(name string, testCase func(t *testing.T, a, b string, startRound func())) {
+	s.runWithRestartableTimeout(name, func(t *testing.T, a, b string, startRound func()) {
+		clock, start := StartControlClock(t), time.Now()
+		testCase(t, a, b, startRound)
+		t.Logf("the case took %v, and %v on the control clock", time.Since(start), clock.Now())
+		require.Less(t, clock.Now(), Timeout)
+	})
+}
+
+func (s *Suite) runWithRestartableTimeout(name string, testCase func(t *testing.T, a, b string, restartTimeout func())) {
 	s.Run(name, func(t *testing.T, a, b string) {
 		finished := make(chan struct{})
 		timer := time.AfterFunc(Timeout, func() {

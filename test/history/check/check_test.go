@@ -362,7 +362,8 @@ func TestCheckDurations(t *testing.T) {
 	require.Len(t, checkDurations([]operation{call, newFault(1, 150, 160)}), 1)
 	stall := newFault(history.NoNode, 120, 150)
 	stall.Action = DiskStall
-	require.Empty(t, checkDurations([]operation{call, stall}))
+	require.Len(t, checkDurations([]operation{call, stall}), 1)
+	require.Empty(t, checkDurations([]operation{call, stall, {Call: 130 * second, Return: 160 * second}}))
 }
 
 func TestInterruptedCallMustHaveNoEffect(t *testing.T) {

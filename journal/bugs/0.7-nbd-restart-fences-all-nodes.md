@@ -6,3 +6,4 @@
 - **Fix.** The client keeps trying, and [regains its access](../decisions/nbd-restart.md) if it is still a member.
 - **Tests.** test/fencing/nbd_restart_test.go, `TestOutputSurvivesARefusedNBDConnection`, `TestMembershipIsNotConfirmedOnceAFenceCanStart`.
   `TestMountsRecoverFromCrashOfServer` waited for two rejoins, and now requires writes without one.
+  `TestWriteWithoutReplyWaitsForFence` now ends its session by a refusal, and `TestWriteWithoutReplyWaitsForItsServer` has its former trigger.

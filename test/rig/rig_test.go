@@ -172,9 +172,33 @@ func TestFenceCoversEveryStripe(t *testing.T) {
 	c.requirePublication("after the rejoin of a node that lost one stripe")
 }
 
+func TestWriteWithoutReplyWaitsForItsServer(t *testing.T) {
+	c := startCluster(t)
+	c.processes["disk"][1].Terminate()
+	result := make(chan error, 1)
+	go func() { result <- os.WriteFile(c.getPath(0, "saved"), generateContent(), 0o600) }()
+	c.waitForLog(c.processes["node"][0], "connection refused")
+	require.Never(t, func() bool { return len(result) > 0 }, 2*time.Second, 50*time.Millisecond)
+	c.processes["disk"][1] = c.startRole("disk", 1)
+	harness.WaitUntil(t, "the write has returned", func() bool { return len(result) > 0 })
+	require.NoError(t, <-result)
+	actual, err := os.ReadFile(c.getPath(1, "saved"))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(generateContent(), actual))
+	for _, node := range c.processes["node"] {
+		require.Equal(t, 1, strings.Count(node.ReadLog(), "joined the volume"))
+	}
+}
+
+// The server of stripe 0 refuses the node's session, while that of stripe 1 cannot confirm a fence.
 func TestWriteWithoutReplyWaitsForFence(t *testing.T) {
 	c := startCluster(t)
 	c.processes["disk"][1].Terminate()
+	c.processes["node"][0].Pause()
+	c.processes["disk"][0].Terminate()
+	c.processes["disk"][0] = c.startRole("disk", 0)
+	harness.WaitUntil(t, "the node is off on stripe 0", func() bool { return c.runAgent("off", "node-0", 0) == 0 })
+	c.processes["node"][0].Resume()
 	result := make(chan error, 1)
 	go func() { result <- os.WriteFile(c.getPath(0, "lost"), generateContent(), 0o600) }()
 	c.waitForLog(c.processes["node"][0], "a write waits until the fence agent")

@@ -20,7 +20,8 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/model"
 )
 
-const unreadableOffset = 2<<20 - meta.ChunkSize
+// unreadableOffset is inside the second segment of the readahead.
+const unreadableOffset = 2<<20 - 4*meta.ChunkSize
 
 // failureCountingDisk counts the failed reads of Disk, and gives them readErr.
 type failureCountingDisk struct {
@@ -55,7 +56,8 @@ func TestReadsBeforeAnUnreadableBlockRarelyRequestIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callSize = 4096
 		input, content, device := openFileWithReadError(t, vfs.OpenOptions{}, syscall.ENODATA)
-		for offset := 0; offset < unreadableOffset; offset += callSize {
+		// A stream that starts earlier has already cached the end of its readahead, and then plans no more.
+		for offset := unreadableOffset - 8*meta.ChunkSize; offset < unreadableOffset; offset += callSize {
 			requireContent(t, input, offset, content[offset:offset+callSize])
 			synctest.Wait()
 		}

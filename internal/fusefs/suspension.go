@@ -52,7 +52,9 @@ func (s *Server) trySuspend(ctx context.Context) (err error) {
 		return err
 	}
 	s.device.DeferRequests(func(transport.Request) bool { return false })
-	if err := s.runSuspensionStep(ctx, "release the locks of caches", fs.StopCaching); err != nil {
+	if err := s.runSuspensionStep(ctx, "wait for the fence of a node that has locked an unfinished file", fs.WaitForAdoptableEntries); err != nil {
+		return err
+	} else if err := s.runSuspensionStep(ctx, "release the locks of caches", fs.StopCaching); err != nil {
 		return err
 	} else if err := s.dropPagesForSuspension(ctx); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/handover"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -210,10 +212,16 @@ func (e *environment) resumeAfterFailure(ctx context.Context, retired *mount, of
 			e.reloader.reportFailure(errors.Join(cause, leaveAfterHandover(leave), finish()))
 			return next, nil
 		}
-		if slog.Error("cannot join the volume again", "error", err); errors.Is(err, transport.ErrConnectionEnded) || wait.Sleep(ctx, time.Second) != nil {
+		if slog.Error("cannot join the volume again", "error", err); isPermanentFailure(err) || wait.Sleep(ctx, time.Second) != nil {
 			return nil, errors.Join(cause, err, retired.server.Close(), leaveAfterHandover(leave))
 		}
 	}
+}
+
+// isPermanentFailure reports whether every further attempt to resume would fail with err too.
+func isPermanentFailure(err error) bool {
+	permanentErrors := []error{transport.ErrConnectionEnded, kv.ErrStoreRolledBack, membership.ErrStoreRestored, membership.ErrDiskReformatted}
+	return slices.ContainsFunc(permanentErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
 // takeOver is the side of the new process.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -115,7 +116,7 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 		if len(listAdvisoryLocks(n)) > 0 {
 			lockedInodes = append(lockedInodes, n)
 		}
-		if record := n.GetRecord(); record != nil && (completeness.GetEntry(record, adopter.Predecessor) != meta.Finished || n.isCompletenessDue(adopter)) {
+		if n.needsEntryAdoption(adopter, adopter.Predecessor) {
 			unfinishedInodes = append(unfinishedInodes, n)
 		} else {
 			n.completeness.SetPredecessor(0, 0)
@@ -125,8 +126,8 @@ func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(cont
 	err = fs.adoptEach(slices.Values(lockedInodes), func(n *inode) error {
 		return lock.AdoptAdvisoryLocks(adopter.Incarnation, n.GetNumber(), listAdvisoryLocks(n))
 	})
-	if err == nil {
-		err = fs.adoptEach(slices.Values(unfinishedInodes), func(n *inode) error { return adoptEntry(ctx, adopter, n) })
+	if err == nil && len(unfinishedInodes) > 0 {
+		err = fs.adoptEntries(ctx, adopter, unfinishedInodes)
 	}
 	if err != nil {
 		adopter.End()
@@ -197,6 +198,44 @@ func listAdvisoryLocks(n *inode) (locks meta.AdvisoryLocks) {
 		locks = lock.AddRange(locks, meta.NewExecutionLock(false))
 	}
 	return locks
+}
+
+func (n *inode) needsEntryAdoption(s *session, writer uint64) bool {
+	record := n.GetRecord()
+	return record != nil && (completeness.GetEntry(record, writer) != meta.Finished || n.isCompletenessDue(s))
+}
+
+// adoptEntries fails if the predecessor is revoked before its end. Those files then count as lost, and a retry may have rewritten them.
+func (fs *FileSystem) adoptEntries(ctx context.Context, s *session, inodes []*inode) error {
+	checkPredecessor := func() error {
+		isRevoked, err := s.IsRevoked(ctx, s.Predecessor)
+		if isRevoked {
+			return fmt.Errorf("another node has fenced incarnation %d during the reload", s.Predecessor)
+		}
+		return err
+	}
+	if err := checkPredecessor(); err != nil {
+		return err
+	} else if err := fs.adoptEach(slices.Values(inodes), func(n *inode) error { return adoptEntry(ctx, s, n) }); err != nil {
+		return err
+	}
+	return checkPredecessor()
+}
+
+// WaitForAdoptableEntries precedes a suspension. It waits for each dead member for which AdoptHandles would wait, but calls continue meanwhile.
+func (fs *FileSystem) WaitForAdoptableEntries() error {
+	s := fs.session.Load()
+	members, err := membership.ListMembers(s.Lifetime, s.Client)
+	if err != nil || !slices.ContainsFunc(members, func(member membership.Member) bool { return !member.IsAlive }) {
+		return err
+	}
+	isUnfinished := func(n *inode) bool { return n.open.countHandles() > 0 && n.needsEntryAdoption(s, s.ID) }
+	return s.runOnMatchingInodes(isUnfinished, func(n *inode) error {
+		if err := adoptEntry(s.Lifetime, s, n); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+			return err
+		}
+		return nil
+	})
 }
 
 func adoptEntry(ctx context.Context, s *session, n *inode) error {

@@ -195,3 +195,24 @@ func TestTakeoverTimesOutOnlyWithoutProgress(t *testing.T) {
 		require.ErrorContains(t, <-result, "no progress")
 	})
 }
+
+// The buffer of a large write can be a mapping, whose pages the suspension has dropped.
+func TestSuspensionAdmitsPageFillsDuringALargeWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieceBytes = 4096
+		fs := startNode(t, memvolume.Format(t, 4), nil)
+		input := openFile(t, fs, publishSmallFile(t, fs, "input"), vfs.OpenOptions{})
+		output, _ := createFile(t, fs, "output")
+		piece, options := make([]byte, pieceBytes), vfs.WriteOptions{Call: vfs.AppendCall{ID: 1, Length: 2 * pieceBytes}}
+		require.NoError(t, output.Write(t.Context(), 0, piece, options))
+		dropped := make(chan error, 1)
+		go func() { dropped <- fs.DropPages() }()
+		synctest.Wait()
+		_, fillErr := input.ReadPages(t.Context(), 0, make([]byte, pieceBytes))
+		require.NoError(t, output.Write(t.Context(), pieceBytes, piece, options))
+		require.NoError(t, <-dropped)
+		require.NoError(t, fillErr)
+		_, fillErr = input.ReadPages(t.Context(), 0, make([]byte, pieceBytes))
+		require.ErrorIs(t, fillErr, vfs.ErrSuspended)
+	})
+}

@@ -167,35 +167,6 @@ func TestSlowTakeoverOutlastsTheOldProcess(t *testing.T) {
 	require.Equal(t, 2, strings.Count(r.cluster.Run("status", "--json").RequireSuccess(t), `"incarnation"`))
 }
 
-// The pages of the buffer are faulted in between the pieces of the write.
-func TestReloadDoesNotStallAWriteFromAMapping(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "python3")
-	n := startReloadedNode(t)
-	testfs.RunScript(t, n.other, "head -c 4M /dev/zero > input")
-	shell := testfs.StartShell(t, n.mount, `
-import mmap, os, time
-longest, source, output = 0, os.open("input", os.O_RDONLY), os.open("output", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-while not os.path.exists("stop"):
-    os.ftruncate(output, 0)
-    os.posix_fadvise(source, 0, 0, os.POSIX_FADV_DONTNEED)
-    with mmap.mmap(source, 0, prot=mmap.PROT_READ) as record:
-        record.madvise(mmap.MADV_RANDOM)
-        start = time.monotonic()
-        assert os.write(output, record) == len(record)
-        longest = max(longest, time.monotonic() - start)
-print("stalled" if longest > 19 else "done")`)
-	require.Empty(t, shell.Execute(`cd "$1"; python3 -c "$2" > result 2>&1 &`))
-	for range 2 {
-		harness.WaitUntil(t, "a write", func() bool {
-			status, err := os.Stat(n.mount + "/output")
-			return err == nil && status.Size() > 0 && status.Size() < 4<<20
-		})
-		n.reload()
-	}
-	require.Equal(t, "done", shell.Execute(`touch stop; wait; cat result`))
-}
-
 // Only the pin of the retired incarnation protects the file, and its process has exited.
 func TestUnlinkedFileSurvivesAPausedTakeoverWithoutTheOldProcess(t *testing.T) {
 	t.Parallel()
@@ -222,4 +193,48 @@ func TestUnlinkedFileSurvivesAPausedTakeoverWithoutTheOldProcess(t *testing.T) {
 	r.command.WaitForExit()
 	harness.WaitUntil(t, "the node joins again", func() bool { return unix.Mkdir(r.local+"/probe", 0o755) == nil })
 	require.Equal(t, "content", string(reader.Require(testfs.Call{Operation: testfs.Read}).Data))
+}
+
+// The job holds no lock, whose adoption would fail too.
+func TestWriterThatIsFencedDuringAReloadCannotOverwriteItsRetry(t *testing.T) {
+	t.Parallel()
+	n := startReloadedNodeIn(t, startClusterWithDefaultGrace(t), "--node-name", "reloaded")
+	writer := testfs.OpenInProcess(t, n.mount+"/output", unix.O_CREAT|unix.O_WRONLY)
+	writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("old1")})
+	waitForPause := n.pauseSuccessor(hook.BeforeSuccessorJoin)
+	command := harness.StartProcess(t, nil, "reload", n.mount)
+	n.FollowSuccessor(waitForPause())
+	n.Pause()
+	n.cluster.Run("fence", "reloaded").RequireSuccess(t)
+	testfs.WriteFile(t, n.other+"/output", "new1new2")
+	n.Resume()
+	require.NoError(t, os.RemoveAll(n.hookDirectory+"/all"))
+	command.WaitForExit()
+	harness.WaitUntil(t, "the mount serves", func() bool { return unix.Mkdir(n.mount+"/probe", 0o755) == nil })
+	writer.RequireErrno(unix.EIO, testfs.Call{Operation: testfs.Write, Data: []byte("old2")})
+	testfs.RequireContent(t, n.other+"/output", "new1new2")
+}
+
+// The new process would need the lock of the unfinished file before it serves any call.
+func TestReloadWaitsForAFenceWhileCallsContinue(t *testing.T) {
+	t.Parallel()
+	n := startReloadedNodeIn(t, startClusterWithDefaultGrace(t), "--fence-grace", "2m")
+	testfs.MakeDirectory(t, n.mount+"/private")
+	write, other := testfs.Call{Operation: testfs.Write, Data: []byte("part")}, n.cluster.GetNode(0)
+	testfs.OpenInProcess(t, n.mount+"/shared", unix.O_CREAT|unix.O_RDWR).Require(write)
+	waitForFence := n.pauseSuccessor(hook.BeforeFence)
+	testfs.OpenInProcess(t, n.other+"/shared", unix.O_RDWR).Require(write)
+	other.Pause()
+	time.Sleep(7 * time.Second) // Its lease counts as expired.
+	command := harness.StartProcess(t, nil, "reload", n.mount)
+	fencer := waitForFence()
+	testfs.StartProcess(t).Require(testfs.Call{Operation: testfs.Mkdir, Path: n.mount + "/private/new"})
+	require.NoError(t, os.RemoveAll(n.hookDirectory+"/all"))
+	command.WaitForExit()
+	other.Resume()
+	var successorPID int
+	_, err := fmt.Sscanf(command.ReadLog(), "serving: process %d", &successorPID)
+	require.NoError(t, err, command.ReadLog())
+	n.FollowSuccessor(successorPID)
+	require.Equal(t, n.PID, fencer)
 }

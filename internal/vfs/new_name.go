@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // publication implements namespace.Publication.
@@ -163,8 +164,16 @@ func (t *publication) notifyClosedFile(n *inode) error {
 	if t.ReleaseTickets(); t.HasStallPolicy() {
 		return t.WaitUntilStall(notify)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), lockedWaitTimeout)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	go func() { // No subscriber can answer during an outage of the store, so that time does not count.
+		defer cancel()
+		for elapsed := time.Duration(0); elapsed < lockedWaitTimeout && wait.Sleep(ctx, time.Second) == nil; {
+			if t.session.IsValid() || t.session.Lifetime.Err() != nil {
+				elapsed += time.Second
+			}
+		}
+	}()
 	if err := notify(ctx); err == nil || ctx.Err() == nil || t.Context().Err() != nil {
 		return err
 	}

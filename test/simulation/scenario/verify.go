@@ -100,6 +100,8 @@ func (s *simulation) describeLeftoverKeys() string {
 	for _, pair := range s.listKeys(meta.ClassSequence) {
 		if key := decodePair(pair).Key; s.isRevoked(meta.GetKeyNumber(key, 0)) {
 			return fmt.Sprintf("key %s of a revoked member still exists", describeKey(key))
+		} else if log, _ := meta.DecodeInlineLogs([]kv.Pair{decodePair(pair)}); len(log.Orphans) > 0 {
+			return fmt.Sprintf("key %s still has an orphan", describeKey(key))
 		}
 	}
 	return ""

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -142,4 +144,24 @@ func TestEntriesAfterTheTruncationOfASharedLog(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRetryIsAnOutputAfterATruncationOnTheHungAppendersNode(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		hungNode, retryNode := startNode(t, v, nil), startNode(t, v, nil)
+		file, err := hungNode.Make(t.Context(), describeFile("log"))
+		require.NoError(t, err)
+		require.NoError(t, openFile(t, hungNode, file.Inode, appendOnly).Write(t.Context(), 0, []byte("first"), bufferedAppend))
+		_, err = hungNode.SetAttributes(t.Context(), file.Inode, vfs.AttributeChange{Size: new(uint64), Caller: vfs.Caller{PID: 7}, IsByPath: true})
+		require.NoError(t, err)
+		require.NoError(t, openFile(t, retryNode, file.Inode, appendOnly).Write(t.Context(), 0, []byte("part"), bufferedAppend))
+		time.Sleep(time.Minute)
+		if completeness.GetEntry(readRecord(t, v, file.Inode), retryNode.GetIncarnation()) != meta.Output {
+			violation = errors.New("the retry's partial output would be readable after a crash")
+		}
+	})
+	knownbug.ExpectViolation(t, "W101", "would be readable", violation)
 }

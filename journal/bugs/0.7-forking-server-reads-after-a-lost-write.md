@@ -50,3 +50,5 @@ A tester (a model) found two regressions in it:
 | A lock holder's record was removed only after its kill, so a prompt remount refused SQLite's next workers | It is never saved. `TestCrashRefusesNoWorkerOfAForkingServerThatLocks` |
 
 The same tester killed a node during a stop without a store. The start of a stop had counted as its publication, so nothing was saved. The node now records the publication itself.
+
+A later bound on the scan of large states had taken the start of a stop for its publication too. It now skips and removes only settled states: `TestLargeOrphanIsScannedUntilItIsSettled`.

@@ -51,8 +51,8 @@ func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
 		if state, err = openState(paths[index]); state == nil {
 			continue
 		} else if state.shared.volume == volume && state.IsOrphaned() && state.TryReclaim() {
-			// ListOthers may skip a state whose validity has ended.
-			if err = visit(state); err == nil && state.GetValidUntil() == endedValidity && len(state.ListLockedFiles()) == 0 {
+			// ListOthers may skip a settled state.
+			if err = visit(state); err == nil && state.GetValidUntil() == settledValidity && len(state.ListLockedFiles()) == 0 {
 				err = state.Remove()
 			}
 		}

@@ -140,7 +140,7 @@ func ListOthers(mountPoint string) (states []*State, _ error) {
 			continue
 		}
 		isPredecessor := strings.HasPrefix(filepath.Base(path), getNamePrefix(mountPoint))
-		isSkipped := !isPredecessor && state.GetValidUntil() == endedValidity && state.shared.slotCount.Load() > maxRescannedSlotCount
+		isSkipped := !isPredecessor && state.GetValidUntil() == settledValidity && state.shared.slotCount.Load() > maxRescannedSlotCount
 		if isObsolete := !isSkipped && state.saveUpdatesIfOrphaned() && len(state.ListLockedFiles()) == 0; isObsolete {
 			err = state.Remove()
 		} else if isPredecessor {

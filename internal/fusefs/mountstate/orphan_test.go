@@ -2,8 +2,10 @@ package mountstate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,7 +26,7 @@ func TestLargeOrphanIsScannedOnlyForItsMountPointOrVolume(t *testing.T) {
 			require.NoError(t, err)
 			state.SetVolume(volume)
 			state.Add(maxRescannedSlotCount, 2, true, 0).Remove()
-			state.EndValidity()
+			state.Settle()
 			path := state.file.Name()
 			require.NoError(t, state.unmap())
 
@@ -35,4 +37,19 @@ func TestLargeOrphanIsScannedOnlyForItsMountPointOrVolume(t *testing.T) {
 			require.NoFileExists(t, path)
 		})
 	}
+}
+
+// Its node and watchdog were killed during a stop, so it may have lost updates.
+func TestLargeOrphanIsScannedUntilItIsSettled(t *testing.T) {
+	state, err := Create(t.TempDir(), 1)
+	require.NoError(t, err)
+	state.Add(maxRescannedSlotCount, 2, true, 0).Remove()
+	state.EndValidity()
+	path := state.file.Name()
+	require.NoError(t, state.unmap())
+
+	_, err = ListOthers(t.TempDir())
+	require.NoError(t, err)
+	// Another mount on this machine can have settled it first, and then removes it.
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoFileExists(t, path) }, time.Minute, 10*time.Millisecond)
 }

@@ -13,5 +13,5 @@
 
 - **Rejected:** a leader that cannot commit steps down, or a hung follower drops its heartbeat responses. Each election would restart the snapshot that ends such an outage, and a replica that recovers needs a leader.
   A limit of 5 s for the stall let the killed caller exit only after 6 s.
-- **Cost:** reads block while commits stall for over 2 s, as without a quorum. A removal takes one more entry. An overdue lease of an etcd client can outlive an election by its TTL, as in etcd.
+- **Cost:** reads block while commits stall for over 2 s, as without a quorum. A link on which one append takes that long now causes elections (E542), which a tester found no slower than before. A removal takes one more entry. An overdue lease of an etcd client can outlive an election by its TTL, as in etcd.
 - **Changed test:** `TestNewLeaderKeepsTheDeadlinesOfOverdueLeases` expects the same values from the reported time instead of the expiry.

@@ -55,7 +55,7 @@ func (replica *Replica) countQuorumTick() {
 	if replica.undeliveredTicks++; replica.uncommittedTicks == 0 || !hasMajority || matchSum != replica.tickMatchSum {
 		replica.undeliveredTicks, replica.tickMatchSum = 0, matchSum
 	} else if replica.undeliveredTicks > maxUncommittedTicks {
-		replica.abandonTerm("its entries do not reach the idle followers; check the MTU of its link")
+		replica.abandonTerm("its entries do not reach the idle followers; check the MTU and the bandwidth of its link")
 	}
 }
 

@@ -147,6 +147,21 @@ func TestOneSlowRemovalDoesNotReleaseAllLaterOnes(t *testing.T) {
 	})
 }
 
+// Each removal fails a check of the kernel, as in a sticky directory, so no request follows its lookup.
+func TestFailingRemovalsDrainInFewStalls(t *testing.T) {
+	const threadCount = 64
+	runWithRoundTrips(t, func(t *testing.T, node distantNode, roundTrip time.Duration) {
+		d := newLockedDirectory(node, threadCount+1)
+		d.startCommit()
+		start := time.Now()
+		for thread := uint32(1); thread <= threadCount; thread++ {
+			d.threads.Go(func() { assert.NoError(t, d.runUnderLock(thread, fmt.Sprint(thread), vfs.NameRemove, func() {})) })
+		}
+		d.threads.Wait()
+		assert.Less(t, time.Since(start), threadCount*(roundTrip+time.Millisecond))
+	})
+}
+
 func TestRemovalThatHoldsTheLockIsNotDelayed(t *testing.T) {
 	runWithRoundTrips(t, func(t *testing.T, node distantNode, _ time.Duration) {
 		d := newLockedDirectory(node, 4)

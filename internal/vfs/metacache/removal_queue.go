@@ -31,7 +31,7 @@ type removalQueue struct {
 	// stallTimer is armed while delayed is not empty.
 	stallTimer   *time.Timer
 	stallTimeout time.Duration
-	// stallReleaseCount is the number of removals that the last stall has released, or 0 if one has ended since.
+	// stallReleaseCount is the number of removals that the last stall has released, or 0 if one has passed the kernel's checks and ended since.
 	stallReleaseCount int
 }
 
@@ -90,7 +90,10 @@ func (q *lookupQueue) endRemoval() {
 	r := &q.removals
 	if r.running == nil {
 		return
-	} else if r.running, r.isCommitting, r.stallReleaseCount = nil, false, 0; len(r.delayed) == 0 {
+	} else if r.isCommitting {
+		r.stallReleaseCount = 0
+	}
+	if r.running, r.isCommitting = nil, false; len(r.delayed) == 0 {
 		return
 	}
 	if !slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.isAwaited }) {

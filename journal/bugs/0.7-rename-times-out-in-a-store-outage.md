@@ -9,4 +9,4 @@
 **Test.** None is directed. The seed passes, but the fix also changes its schedule, so that proves little.
 
 **A second seed,** of `TestOverwriteSeeds`, reported 291 used blocks without a file. The harness had taken the volume for idle while an orphan was still in an inline log, and its blocks were freed during the check.
-The harness now also waits for those logs. The same schedule then passes.
+The harness now also waits until no inode lacks a link. A first version waited for empty inline logs, but an idle member keeps entries that are already reclaimed.

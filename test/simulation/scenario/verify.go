@@ -100,8 +100,11 @@ func (s *simulation) describeLeftoverKeys() string {
 	for _, pair := range s.listKeys(meta.ClassSequence) {
 		if key := decodePair(pair).Key; s.isRevoked(meta.GetKeyNumber(key, 0)) {
 			return fmt.Sprintf("key %s of a revoked member still exists", describeKey(key))
-		} else if log, _ := meta.DecodeInlineLogs([]kv.Pair{decodePair(pair)}); len(log.Orphans) > 0 {
-			return fmt.Sprintf("key %s still has an orphan", describeKey(key))
+		}
+	}
+	for _, pair := range s.listKeys(meta.ClassInode) { // An orphan can be only in an inline log.
+		if record, _ := meta.DecodeInode(decodePair(pair)); record != nil && record.Links == 0 {
+			return fmt.Sprintf("key %s still exists without a link", describeKey(decodePair(pair).Key))
 		}
 	}
 	return ""

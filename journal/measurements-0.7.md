@@ -17,6 +17,8 @@ leasefs bench publish --dir D --warmup 3s --retention 2s --duration 8s --workers
 | fd6a8ae9, second series | 4,664; 5,211; 5,236 | 247; 200; 194 | 128; 90; 98 | 0 |
 | 2a018fa4, third series | 7,066; 4,421; 1,205; 6,580; 5,972 | 153; 1,122; 864; 165; 171 | 10; 60; 263; 50; 50 | 0 |
 | 67acb150, third series | 5,664; 6,134; 3,176; 4,974; 7,796 | 179; 185; 1,286; 223; 144 | 78; 51; 109; 91; 19 | 0 |
+| 2a018fa4, fourth series | 5,647; 4,071; 7,183 | 179; 274; 153 | 68; 149; 52 | 0 |
+| 8b507202, fourth series | 6,206; 4,883; 6,257 | 170; 219; 171 | 70; 105; 58 | 0 |
 
 In the first series, the difference is within the spread. The later ones lost much time to steal, mostly in the new commits' runs, and their rates follow it. They show no cost, and cannot exclude one of about 10%. The other costs in the changelog come from the fixes' own entries in [bugs/](bugs), and were not timed this way.
 

@@ -116,6 +116,7 @@ func TestLogIsReleasedWhileNoReplicaIsDown(t *testing.T) {
 // The leader learns of the end of the transfer before it gets the follower's response to the snapshot.
 func TestLateResponseToASnapshotStartsNoSecondTransfer(t *testing.T) {
 	t.Parallel()
+	harness.SkipInShortMode(t)
 	const maxAttemptCount = 4
 	for attempt, isChecked := 0, false; !isChecked && !t.Failed(); attempt++ {
 		require.Less(t, attempt, maxAttemptCount, "an election has interrupted each transfer")

@@ -42,6 +42,7 @@ func (replica *testReplica) putPeriodically(t *testing.T) {
 
 // repeatUntilConclusive runs attempt in a subtest until that reports true.
 func repeatUntilConclusive(t *testing.T, attempt func(*testing.T) bool) {
+	harness.SkipInShortMode(t)
 	for count, isConclusive := 0, false; !isConclusive && !t.Failed(); count++ {
 		require.Less(t, count, maxAttemptCount, "an unrelated election has ended each attempt")
 		t.Run("attempt", func(t *testing.T) { isConclusive = attempt(t) })

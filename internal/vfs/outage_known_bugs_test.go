@@ -47,7 +47,7 @@ func TestReadsBeforeAnUnreadableBlockDoNotWait(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const size, badOffset, callSize = 4 << 20, 2<<20 - meta.ChunkSize, 4096
-		v, content, badContent := memvolume.Format(t, 64), model.GetData(1, size), []byte("the unreadable block")
+		v, content, badContent := memvolume.Format(t, 64), bytes.Clone(model.GetData(1, size)), []byte("the unreadable block")
 		copy(content[badOffset:], badContent)
 		output, inode := createFile(t, startNode(t, v, nil), "file")
 		require.NoError(t, output.Write(t.Context(), 0, content, vfs.WriteOptions{}))

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -41,7 +42,7 @@ func (d *failureCountingDisk) ReadAt(buffer []byte, offset int64) error {
 
 // openFileWithReadError returns a handle on a node that cannot read the chunk at unreadableOffset.
 func openFileWithReadError(t *testing.T, options vfs.OpenOptions, readErr error) (handle *vfs.Handle, content []byte, device *failureCountingDisk) {
-	v, content, badContent := memvolume.Format(t, 64), model.GetData(1, 4<<20), []byte("the unreadable block")
+	v, content, badContent := memvolume.Format(t, 64), bytes.Clone(model.GetData(1, 4<<20)), []byte("the unreadable block")
 	copy(content[unreadableOffset:], badContent)
 	output, inode := createFile(t, startNode(t, v, nil), "file")
 	require.NoError(t, output.Write(t.Context(), 0, content, vfs.WriteOptions{}))
